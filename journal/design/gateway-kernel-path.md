@@ -80,13 +80,32 @@ of 0.8, 2 and 0.5 are not reached, and nothing has been profiled yet.
 The differential test and the other unit tests of the programs pass on Linux 6.1.0-61 under QEMU. So do five
 tests with real links, which use `clsact` there: both of `--undo`, the repair of deleted programs, a link without Ethernet, and the host's own tc filters.
 
+## Review
+
+A model that had not written the code reviewed it, and compared the tests with those of 0.4.0.
+
+| Finding | Outcome |
+|---|---|
+| A new address lost the packets of an unlisted link | [Fixed](../bugs/gateway/new-address-unreachable.md) |
+| Without a lease, the programs dropped a unicast DHCP offer before the client's packet socket. A gateway whose uplink had lost its address could never get a lease again. | An offer with the link's MAC address passes as `PACKET_OTHERHOST`, which only packet sockets take. |
+| Routes through a sibling link made their addresses customers on every inside link. With a default route or a full table, that was the whole Internet. | They now count only for packets from that link. Asking the watcher whether the link has the default route would have missed the full table. |
+| A flood with an embedded IPv4 source, or at a node's address, reaches the router without a rate limit, and could take half of a worker's batches. | The worker reads `zm-upstream` in one of 8 passes beside a backlog, like the bare socket. A budget per CPU was rejected: it would also limit genuine NAT64 and trial traffic on an idle router, and its sum grows with the CPUs. |
+| The conversion did not read iptables-legacy | It reads the output of `iptables-legacy-save`. |
+| The differential test lacked the host's input | Added, for upstream, interior and unlisted links. It found no difference. |
+| An upstream's address stays open without a lease | It remains a limit. A spoofed packet needs both the address and its source to be enforced meanwhile, and is a login's SYN in every other respect. |
+| The host's own IPsec policy with priority 7301 had lost its test, and fragments from an inside link to the host had never had one | Both are tested now. |
+| Three installation tests failed, or would have | Their gateway had no route to other members, and one read a counter of the deleted chains. |
+
 ## Limits
 
 - A sibling link trusts enforced sources only while *all* other routers of the member are ready, because nothing says which of them is behind the link.
 - A packet for a member needs a route, because the tag decision is at the egress. 0.4.0 tagged IPv6 packets on a host without an IPv6 route.
 - A source that embeds an IPv4 address goes to the router, which does not know the routed customers.
 - Without a lease, an address that the upstream has assigned accepts the sources that the last table does not enforce. Closing it would lock the operator out.
-- The conversion from 0.4.0 is closed throughout, and loses packets for some tens of milliseconds. It does not read iptables-legacy.
+- The conversion from 0.4.0 is closed throughout, and loses packets for some tens of milliseconds.
+- A sibling link carries other networks' packets only to the member's own addresses, and not to the other site's customers.
+- A customer that is a member still needs `customer_prefixes`. `zanmere explain` does not know routed customers.
+- An nftables flowtable skips the chain that looks up reverse paths, so it should drop the flows of routed customers. That is untested, like VLAN devices, bonds and arm64.
 - Packets that enter a policy-based tunnel or an MPLS encapsulation are not judged.
 - Drops of the nftables chain (a link without its program, or a customer's foreign source) are counted, but not sampled.
 

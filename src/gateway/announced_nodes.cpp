@@ -67,22 +67,12 @@ std::optional<Endpoint> parse_announcement(std::string_view name, std::string_vi
 
 }  // namespace
 
-NodeEndpoints list_node_endpoints(const std::set<Address>& addresses, const RangeSet& ranges,
-                                  const std::set<uid_t>& user_ids) {
+NodeEndpoints list_node_endpoints(const std::set<uid_t>& user_ids) {
   NodeEndpoints result;
-  if (addresses.empty() && ranges.empty()) return result;
   for (const auto& [name, announcement] : list_announcements()) {
     if (!user_ids.contains(announcement.user_id)) continue;
-    for (const auto& [protocol, endpoints] :
-         {std::pair("tcp/", &result.tcp), std::pair("udp/", &result.udp)}) {
-      const std::optional<Endpoint> endpoint = parse_announcement(name, protocol);
-      if (!endpoint) continue;
-      if (ranges.contains(endpoint->address)) endpoints->insert(*endpoint);
-      for (const Address& address : addresses) {
-        if (endpoint->address == address || endpoint->address.value == 0)
-          endpoints->insert({address, endpoint->port});
-      }
-    }
+    if (const auto endpoint = parse_announcement(name, "tcp/")) result.tcp.insert(*endpoint);
+    if (const auto endpoint = parse_announcement(name, "udp/")) result.udp.insert(*endpoint);
   }
   return result;
 }

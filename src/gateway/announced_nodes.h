@@ -5,7 +5,6 @@
 #include <set>
 
 #include "net/address.h"
-#include "net/range_set.h"
 
 namespace zanmere::gateway {
 
@@ -14,12 +13,9 @@ struct NodeEndpoints {
   std::set<Endpoint> udp;
 };
 
-/// Returns the endpoints at `addresses` and in `ranges` that processes of `user_ids` announce (see
-/// platform/node_endpoints.h). A wildcard address stands for each of `addresses`.
+/// Returns the endpoints that processes of `user_ids` announce (see platform/node_endpoints.h).
 ///
 /// An announced endpoint is not validated, so `user_ids` must have only root and the router's user.
-[[nodiscard]] NodeEndpoints list_node_endpoints(const std::set<Address>& addresses,
-                                                const RangeSet& ranges,
-                                                const std::set<uid_t>& user_ids);
+[[nodiscard]] NodeEndpoints list_node_endpoints(const std::set<uid_t>& user_ids);
 
 }  // namespace zanmere::gateway

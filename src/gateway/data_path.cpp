@@ -1,6 +1,5 @@
 #include "gateway/data_path.h"
 
-#include <bpf/bpf.h>
 #include <linux/rtnetlink.h>
 #include <netinet/in.h>
 
@@ -86,7 +85,7 @@ Entries make_endpoint_entries(NetlinkSocket& socket, const Settings& settings,
         flags[{{*other, port}, protocol}] |= flag;
     }
   };
-  const NodeEndpoints announced = list_node_endpoints(assigned, routes, {0, settings.user_id});
+  const NodeEndpoints announced = list_node_endpoints({0, settings.user_id});
   add_endpoints(announced.tcp, IPPROTO_TCP, bpf::kAnnouncedNode);
   add_endpoints(announced.udp, IPPROTO_UDP, bpf::kAnnouncedNode);
   add_endpoints(router.udp_endpoints, IPPROTO_UDP, bpf::kOwnRouter);
@@ -140,9 +139,7 @@ void configure_maps(NetlinkSocket& socket, const Programs& programs, const Setti
                     const DeliveryLinks& delivery_links) {
   const std::map<int, bpf::LinkEntry> link_entries = make_link_entries(settings, links);
   std::map<Address, std::uint32_t> address_flags = classify_addresses(settings, links, addresses);
-  const std::uint32_t zero = 0;
-  bpf::HostSettings old_values{};
-  bpf_map_lookup_elem(programs.get_map("host_settings"), &zero, &old_values);
+  bpf::HostSettings& old_values = programs.get_state().settings;
   bpf::HostSettings values{
       .inside_device_index = static_cast<__u32>(links.at(kInsideDevice).index),
       .upstream_device_index = static_cast<__u32>(links.at(kUpstreamDevice).index),
@@ -162,11 +159,7 @@ void configure_maps(NetlinkSocket& socket, const Programs& programs, const Setti
     bpf::AddressKey& source = values.error_sources[static_cast<std::size_t>(address.family)];
     if ((flags & bpf::kOnInsideLink) != 0 && source.words[0] == 0) source = to_address_key(address);
   }
-  if (encode_entry(values) != encode_entry(old_values)) {
-    check_system_call(
-        bpf_map_update_elem(programs.get_map("host_settings"), &zero, &values, BPF_ANY),
-        "cannot change the BPF map host_settings");
-  }
+  if (encode_entry(values) != encode_entry(old_values)) old_values = values;
 
   Entries entries;
   for (const auto& [index, entry] : link_entries)

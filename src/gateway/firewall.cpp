@@ -60,13 +60,16 @@ table {ip} zanmere {{
     iifname != {listed_links} fib daddr type != {host_types} counter name unchecked drop
     iifname {customer_links} fib saddr . iif oif missing counter name unrouted drop
     iifname {customer_links} accept
-    fib saddr oifname {inside_links} meta mark set meta mark | {checked_mark}
+    fib saddr oifname {site_links} meta mark set meta mark | {checked_mark}
+    # The routes through a sibling can cover the whole Internet.
+    iifname {sibling_links} fib saddr . iif oif exists meta mark set meta mark | {checked_mark}
     accept
   }}
   chain count_probes {{
     type filter hook forward priority 2147483647
-    udp sport {probe_port} @th,64,32 {probe_payload} counter name probes drop
-    tcp sport {probe_port} tcp sequence {probe_payload} counter name probes drop
+    th sport != {probe_port} accept
+    meta l4proto udp @th,64,32 {probe_payload} counter name probes drop
+    tcp sequence {probe_payload} counter name probes drop
   }}
 }}
 )";
@@ -175,6 +178,8 @@ std::string format_tables(const Settings& settings, std::uint32_t link_mtu) {
   constexpr std::uint32_t kMinMtu = 576;
   constexpr std::uint32_t kTcpHeaderSize = 20;
   const std::uint32_t inner_mtu = std::max(link_mtu, kMinMtu + kMaxTagOverhead) - kMaxTagOverhead;
+  std::set<std::string> site_links = settings.inside_links;
+  for (const std::string& link : settings.sibling_links) site_links.erase(link);
   std::string tables;
   for (const Family family : list_kernel_families()) {
     const std::size_t header_size = family == Family::kIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
@@ -185,7 +190,8 @@ std::string format_tables(const Settings& settings, std::uint32_t link_mtu) {
         "clear_mark"_a = fmt::format("meta mark set meta mark & {}", ~bpf::kMarkMask),
         "host_types"_a = "{ local, broadcast, anycast, multicast }",
         "listed_links"_a = format_set(list_transit_links(settings)),
-        "inside_links"_a = format_set(settings.inside_links),
+        "site_links"_a = format_set(site_links),
+        "sibling_links"_a = format_set(settings.sibling_links),
         "customer_links"_a = format_set(settings.customer_links),
         "segment_size"_a = inner_mtu - header_size - kTcpHeaderSize,
         "probe_port"_a = bpf::kProbePort, "probe_payload"_a = bpf::kProbePayload);

@@ -61,16 +61,16 @@ std::string find_link_fault(const Settings& settings, const Links& links) {
 
 void Host::prepare_programs(Settings& settings) {
   if (!settings.is_converted && has_previous_set_up(route_socket_)) {
-    if (const auto rules = list_device_rules(list_ruleset(), settings); !rules.empty()) {
+    if (const auto rules = list_device_rules(settings); !rules.empty()) {
       throw InputError(
           "packets no longer pass {} and {} in the host's firewall, so these rules would stop "
           "matching; name the inside or upstream links in them too: {}",
           kInsideDevice, kUpstreamDevice, fmt::join(rules, "; "));
     }
   }
-  if (!loaded_ || loaded_->programs.get_ids() != settings.programs)
-    loaded_ = std::make_shared<LoadedPrograms>(settings.programs);
-  settings.programs = loaded_->programs.get_ids();
+  if (!programs_ || programs_->get_ids() != settings.programs)
+    programs_ = std::make_shared<Programs>(settings.programs);
+  settings.programs = programs_->get_ids();
 }
 
 HostStatus Host::apply_settings(bool ignores_route_copies) {
@@ -82,7 +82,7 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   const ProgramIds previous_ids = settings.programs;
   prepare_programs(settings);
   if (settings.programs != previous_ids) store_.save_or_retain_settings(settings);
-  loaded_->state->is_withdrawn = settings.routing_state == RoutingState::kWithdrawn;
+  programs_->get_state().is_withdrawn = settings.routing_state == RoutingState::kWithdrawn;
 
   Links links = list_links(route_socket_);
   const auto [min_mtu, max_mtu] = find_upstream_mtus(settings, links);
@@ -94,14 +94,18 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   if (!settings.is_converted && is_forwarding_enabled()) wait_for_router(links);
   const LinkAddresses addresses = list_addresses(route_socket_);
   const DeliveryLinks delivery_links = select_delivery_links(route_socket_, settings, links);
-  configure_maps(route_socket_, loaded_->programs, settings, links, addresses, delivery_links);
+  configure_maps(route_socket_, *programs_, settings, links, addresses, delivery_links);
 
   if (!settings.is_converted) remove_previous_routing(route_socket_, links, changes_);
   // The tables close a link that has refused its program, and must not precede any other program.
   const std::string link_fault =
-      attach_programs(route_socket_, loaded_->programs, settings, links, changes_);
+      attach_programs(route_socket_, *programs_, settings, links, changes_);
   firewall_.load_tables(format_tables(settings, min_mtu));
-  count_firewall_drops();
+  for (const auto& [counter_name, reason] :
+       {std::pair("unchecked", DropReason::kNoRoute), {"unrouted", DropReason::kSourceNotOwned}}) {
+    std::atomic_ref(programs_->get_table().drop_counts[0][static_cast<int>(reason)].packet_count) +=
+        firewall_.take_count(counter_name);
+  }
   if (!link_fault.empty()) throw std::runtime_error(link_fault);
   if (!settings.is_converted) {
     remove_previous_policies(changes_);
@@ -122,8 +126,8 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
     for (auto [entry, end] = addresses.equal_range(link.index); entry != end; ++entry)
       status.upstream_addresses.insert(entry->second);
   }
-  if (firewall_probe_.is_traffic_blocked(route_socket_, firewall_, *loaded_->state, settings.router,
-                                         links)) {
+  if (firewall_probe_.is_traffic_blocked(route_socket_, firewall_, programs_->get_state(),
+                                         settings.router, links)) {
     status.fault = fmt::format(
         "the host's firewall or IPsec policy drops every forwarded packet; if it passes some, let "
         "it accept the probes from source port {}",
@@ -160,14 +164,6 @@ void Host::undo_settings() {
   delete_devices(route_socket_, links, std::nullopt);
   restore_sysctls(original_sysctls);
   store_.remove_directory();
-}
-
-void Host::count_firewall_drops() {
-  for (const auto& [counter_name, reason] :
-       {std::pair("unchecked", DropReason::kNoRoute), {"unrouted", DropReason::kSourceNotOwned}}) {
-    std::atomic_ref(loaded_->table->drop_counts[0][static_cast<std::size_t>(reason)]) +=
-        firewall_.take_count(counter_name);
-  }
 }
 
 void Host::wait_for_router(Links& links) {

@@ -1,20 +1,8 @@
 #pragma once
 
-#include "gateway/bpf/shared_table.h"
 #include "gateway/firewall_probe.h"
-#include "gateway/table/mapped_value.h"
 
 namespace zanmere::gateway {
-
-/// The programs that are in force, and the state that they share with the watcher.
-struct LoadedPrograms {
-  explicit LoadedPrograms(const ProgramIds& ids) : programs(ids) {}
-
-  Programs programs;
-  MappedValue<bpf::HostState> state = map_value<bpf::HostState>(programs.get_map("host_state"));
-  MappedValue<bpf::SharedTable> table =
-      map_value<bpf::SharedTable>(programs.get_map("shared_table"));
-};
 
 /// The kernel's configuration of the calling thread's network namespace. The methods require the
 /// lock of `store`, and throw `std::runtime_error` if the kernel refuses a change.
@@ -38,14 +26,12 @@ class Host {
   void undo_settings();
 
   /// Null until `prepare_programs` or `apply_settings` has loaded them.
-  [[nodiscard]] std::shared_ptr<const LoadedPrograms> get_programs() const { return loaded_; }
+  [[nodiscard]] std::shared_ptr<const Programs> get_programs() const { return programs_; }
 
   /// Returns what has been changed since the last call.
   [[nodiscard]] Changes take_changes() { return std::exchange(changes_, {}); }
 
  private:
-  /// Adds the drops of the nftables tables to the counters that the router reports.
-  void count_firewall_drops();
   /// Waits briefly for a running router to open the devices. Updates `links`.
   void wait_for_router(Links& links);
 
@@ -54,7 +40,7 @@ class Host {
   NetlinkSocket route_socket_{NETLINK_ROUTE, &changes_};
   Firewall firewall_{changes_};
   FirewallProbe firewall_probe_;
-  std::shared_ptr<const LoadedPrograms> loaded_;
+  std::shared_ptr<const Programs> programs_;
 };
 
 }  // namespace zanmere::gateway

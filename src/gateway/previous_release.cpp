@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "gateway/attachment.h"
+#include "gateway/firewall.h"
 #include "gateway/sysctls.h"
 
 namespace zanmere::gateway {
@@ -44,6 +45,17 @@ bool is_previous_policy(const xfrm_userpolicy_info& header, const NetlinkAttribu
   return header.priority == 0 && tests_mark;
 }
 
+/// Returns the rules of iptables-legacy, if it is installed, in the layout of an nftables listing.
+std::string list_legacy_rules() {
+  constexpr const char* kCommand = R"(for name in iptables ip6tables; do
+    $name-legacy-save 2> /dev/null | sed -E -e "s/^[*](.*)/table $name \1 {/; s/zm-[+]/zm-*/g" \
+      -e 's/( -[io]) ([^ ]+)/\1 "\2"/g; s/^-A ([^ ]+)/chain \1 {\n/'; done)";
+  // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant.
+  const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(kCommand, "re"), pclose);
+  return read_file(fmt::format("/proc/self/fd/{}",
+                               check_system_call(output ? fileno(output.get()) : -1, "popen")));
+}
+
 }  // namespace
 
 void set_forwarding_blocked(bool is_blocked, Changes& changes) {
@@ -58,12 +70,12 @@ void set_forwarding_blocked(bool is_blocked, Changes& changes) {
 
 bool has_previous_set_up(NetlinkSocket& socket) { return !list_previous_rules(socket).empty(); }
 
-std::vector<std::string> list_device_rules(const std::string& ruleset, const Settings& settings) {
+std::vector<std::string> list_device_rules(const Settings& settings) {
   std::vector<std::string> links;
   for (const std::string& link : list_transit_links(settings)) links.push_back('"' + link + '"');
   // By chain and by the rule without its links: the rules, and whether any of them names a link.
   std::map<std::string, std::pair<std::vector<std::string>, bool>> groups;
-  std::istringstream lines(ruleset);
+  std::istringstream lines(list_ruleset() + list_legacy_rules());
   std::string table;
   std::string chain;
   for (std::string line; std::getline(lines >> std::ws, line);) {

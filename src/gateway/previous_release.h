@@ -14,10 +14,9 @@ void set_forwarding_blocked(bool is_blocked, Changes& changes);
 /// Returns whether the host has the routing rules of release 0.4.0.
 [[nodiscard]] bool has_previous_set_up(NetlinkSocket& socket);
 
-/// Returns the lines of an nftables listing that name a device, and have no counterpart with a link
-/// of `settings`. They would stop matching. Each line is preceded by its table and chain.
-[[nodiscard]] std::vector<std::string> list_device_rules(const std::string& ruleset,
-                                                         const Settings& settings);
+/// Returns the host's firewall rules that name a device, and have no counterpart with a link
+/// of `settings`. They would stop matching. Each one is preceded by its table and chain.
+[[nodiscard]] std::vector<std::string> list_device_rules(const Settings& settings);
 
 /// Removes the routing rules, their routes and the devices' filters. Transit traffic then stops.
 void remove_previous_routing(NetlinkSocket& socket, const Links& links, Changes& changes);

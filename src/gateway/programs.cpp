@@ -8,8 +8,6 @@
 #include <memory>
 #include <vector>
 
-#include "gateway/bpf/shared_table.h"
-
 asm(R"(
   .pushsection .rodata
   .balign 8
@@ -63,6 +61,8 @@ Programs::Programs(const ProgramIds& previous) : ids_(previous) {
   if (!maps_.empty() && previous.object_digest == get_object_digest())
     programs_ = open_objects(previous.programs, bpf_prog_get_fd_by_id);
   if (programs_.empty()) load_object();
+  state_ = map_value<bpf::HostState>(get_map(".data.host"));
+  table_ = map_value<bpf::SharedTable>(get_map("shared_table"));
 }
 
 void Programs::load_object() {

@@ -5,7 +5,9 @@
 #include <optional>
 #include <string>
 
-#include "platform/file_descriptor.h"
+#include "gateway/bpf/host_maps.h"
+#include "gateway/bpf/shared_table.h"
+#include "gateway/table/mapped_value.h"
 
 namespace zanmere::gateway {
 
@@ -36,6 +38,8 @@ class Programs {
   [[nodiscard]] const ProgramIds& get_ids() const { return ids_; }
   [[nodiscard]] int get_program(const std::string& name) const { return programs_.at(name).get(); }
   [[nodiscard]] int get_map(const std::string& name) const { return maps_.at(name).get(); }
+  [[nodiscard]] bpf::HostState& get_state() const { return *state_; }
+  [[nodiscard]] bpf::SharedTable& get_table() const { return *table_; }
 
   /// Makes `entries` the content of the hash map or array `name`. It adds and changes entries
   /// before it deletes any. The keys and values are the bytes of the map's structures.
@@ -48,6 +52,8 @@ class Programs {
   ProgramIds ids_;
   std::map<std::string, FileDescriptor> programs_;
   std::map<std::string, FileDescriptor> maps_;
+  std::shared_ptr<bpf::HostState> state_;
+  std::shared_ptr<bpf::SharedTable> table_;
 };
 
 /// Returns the bytes of `value`, for `Programs::set_entries`.

@@ -2,7 +2,6 @@
 
 #include <poll.h>
 
-#include "gateway/bpf/shared_table.h"
 #include "platform/clock.h"
 #include "platform/log.h"
 
@@ -28,7 +27,7 @@ StatusServer::RouterState StatusServer::take_router_state() {
 }
 
 void StatusServer::publish_status(const HostStatus& status,
-                                  std::shared_ptr<const LoadedPrograms> programs,
+                                  std::shared_ptr<const Programs> programs,
                                   bool may_block_sessions) {
   const std::lock_guard lock(mutex_);
   status_ = status;
@@ -36,7 +35,7 @@ void StatusServer::publish_status(const HostStatus& status,
   programs_ = std::move(programs);
   may_block_sessions_ = may_block_sessions;
   if (!programs_) return;
-  status_.table_id = programs_->programs.get_ids().maps.at("shared_table");
+  status_.table_id = programs_->get_ids().maps.at("shared_table");
   status_.layout_version = bpf::kLayoutVersion;
 }
 
@@ -58,7 +57,7 @@ void StatusServer::serve_requests(const std::stop_token& stop_token) {
     }
     const bool has_changed = router_ != previous;
     if (programs_) {
-      programs_->state->has_router_failed =
+      programs_->get_state().has_router_failed =
           may_block_sessions_ && router_.request == RoutingRequest::kWithdrawFailed;
     }
     lock.unlock();
@@ -78,7 +77,7 @@ void StatusServer::handle_message(const StatusSocket::Datagram& datagram) {
     if (!message.is_null()) router_.report = message;
     if (read_clocks().boot >= status_deadline_) return;
     socket_.send_message(status_, datagram.sender,
-                         programs_ ? programs_->programs.get_map("shared_table") : -1);
+                         programs_ ? programs_->get_map("shared_table") : -1);
   } catch (const std::exception& error) {
     log_warning(std::string("ignored a malformed request: ") + error.what());
   }

@@ -33,7 +33,7 @@ class StatusServer {
 
   /// Sets the reply to requests. With `may_block_sessions`, `programs` drop the host's routing
   /// sessions while the router has failed. They may be null.
-  void publish_status(const HostStatus& status, std::shared_ptr<const LoadedPrograms> programs,
+  void publish_status(const HostStatus& status, std::shared_ptr<const Programs> programs,
                       bool may_block_sessions);
 
  private:
@@ -49,7 +49,7 @@ class StatusServer {
   HostStatus status_;
   /// Requests get no reply from this time on, so that a router notices a check that hangs.
   BootTime status_deadline_;
-  std::shared_ptr<const LoadedPrograms> programs_;
+  std::shared_ptr<const Programs> programs_;
   bool may_block_sessions_ = false;
   std::jthread thread_;
 };

@@ -89,3 +89,18 @@ def test_conversion_is_refused_while_a_rule_names_only_a_device(old_pair):
     gateway.set_up()
     restart_router(gateway)
     check_flows(old_pair.create_flows())
+
+
+def test_conversion_is_refused_for_a_rule_of_iptables_legacy(old_pair):
+    gateway = old_pair.beta.gateway
+
+    def add_rule(link):
+        gateway.host.run("iptables-legacy", "-t", "nat", "-A", "PREROUTING", "-i", link,
+                         *"-p tcp --dport 23 -j ACCEPT".split())
+
+    add_rule("zm-inside")
+    with pytest.raises(AssertionError, match='iptables nat, chain PREROUTING: -i "zm-inside" -p'):
+        gateway.set_up()
+
+    add_rule(gateway.uplink.name)
+    gateway.set_up()

@@ -68,9 +68,7 @@ def test_connection_tracking_joins_no_spoofed_fragment(testbed, pair, link):
                 gateway.downlink.add_route(prefix)
 
     check_reassembly(attacker, pair.alpha.host, pair.beta.host)
-    # An inside host reaches the gateway's own addresses without validation.
-    if link != "inside":
-        check_reassembly(attacker, pair.alpha.host, gateway.get_inside_host())
+    check_reassembly(attacker, pair.alpha.host, gateway.get_inside_host())
     for version in VERSIONS:
         wait_for_deliveries(pair.non_member, pair.beta.host, version, count=5, size=3000)
         wait_for_deliveries(pair.beta.host, pair.non_member, version, count=5, size=3000)

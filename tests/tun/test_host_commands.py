@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from carrier.gateways import SETUP_COMMAND
 from carrier.host_traffic import (HostTraffic, check_flows, create_forbidden_flows,
                                   create_two_way_flows)
 from carrier.network import enable_forwarding
@@ -43,6 +44,23 @@ def test_refused_command_changes_nothing(testbed):
         with pytest.raises(AssertionError, match=message):
             gateway.run_setup_command(*arguments)
         assert read_configuration(gateway.host) == expected
+
+
+@pytest.mark.parametrize("error_name", ["ENOSYS", "EINVAL"])
+def test_kernel_without_the_bpf_features_is_refused(testbed, error_name):
+    gateway = testbed.add_site("alpha", testbed.west).gateway
+    enable_forwarding(gateway.host)
+    expected = read_configuration(gateway.host)
+
+    with pytest.raises(AssertionError, match="need Linux 6.1 or later with CONFIG_BPF_SYSCALL"):
+        # LeakSanitizer does not work under ptrace.
+        gateway.host.run("strace", "--output=/dev/null", f"--inject=bpf:error={error_name}",
+                         "--env=ASAN_OPTIONS=detect_leaks=0", SETUP_COMMAND, gateway.downlink.name,
+                         gateway.uplink.name, "root")
+
+    assert read_configuration(gateway.host) == expected
+    with pytest.raises(AssertionError, match="no gateway is set up"):
+        gateway.run_setup_command("--status")
 
 
 def test_links_are_added_recreated_and_removed(testbed, pair):

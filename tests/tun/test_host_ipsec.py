@@ -10,8 +10,8 @@ from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create
 from carrier.network import VERSIONS
 from support.waiting import wait_until
 
-# They are the defaults of `ip xfrm` and strongSwan.
-PRIORITIES = (0, 375_423)
+# They are the defaults of `ip xfrm` and strongSwan, and the value of release 0.3.0's blocks.
+PRIORITIES = (0, 375_423, 7301)
 
 
 def require_esp(gateway, direction, destination, priority):

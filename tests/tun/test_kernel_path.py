@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from carrier.deliveries import PORT, count_deliveries, receive_datagrams, wait_for_deliveries
+from carrier.deliveries import (PORT, connect_neighbor, count_deliveries, receive_datagrams,
+                                wait_for_deliveries)
 from carrier.frames import add_ether_type, open_frame_socket
 from carrier.gateways import OUTSIDE_PORT
 from carrier.host_traffic import (FAMILIES, HostTraffic, check_flows, create_forbidden_flows,
@@ -22,6 +23,8 @@ MISSING_TAG_METRIC = 'zanmere_dropped_packets_total{reason="missing_tag"}'
 # More than the kernel gives the router as samples.
 FLOOD_PACKET_COUNT = 5000
 NODE_PORT = 65_000
+DHCP_CLIENT_PORT = 68
+ETH_P_IP = 0x0800
 
 
 def read_mac_address(interface):
@@ -99,6 +102,29 @@ def test_priority_tags_and_padding_hide_no_spoofed_packet(pair, tag_count):
             sender.send(header + add_ether_type(packet) + bytes(8))
         expected = [b"inspected", b"native"] if tag_count < 2 else []
         assert sorted(receive_datagrams(receiver, len(expected))) == expected
+
+
+def test_dhcp_client_gets_a_unicast_offer_without_a_router(testbed):
+    """The packet socket of systemd-networkd takes only IPv4, which it gets after the programs."""
+    site = testbed.add_site("alpha", testbed.west)
+    gateway = site.gateway
+    management = connect_neighbor(testbed, gateway).peer
+    gateway.set_up()
+
+    for link in gateway.uplink, management:
+        header = read_mac_address(link) + read_mac_address(link.peer)
+        offers = [build_udp_packet("192.0.2.1", site.host.addresses[4], bytes(28) + client,
+                                   DHCP_CLIENT_PORT - 1, DHCP_CLIENT_PORT)
+                  for client in (read_mac_address(link.peer), read_mac_address(link))]
+        with (open_frame_socket(link.peer) as sender,
+              open_socket(gateway.host, socket.AF_PACKET, socket.SOCK_DGRAM) as client_socket,
+              open_receiver(site.host, DHCP_CLIENT_PORT) as subscriber_socket):
+            client_socket.bind((link.name, ETH_P_IP))
+            for offer in offers:
+                sender.send(header + add_ether_type(offer))
+
+            assert receive_datagrams(client_socket, 1) == offers[1:]
+            assert receive_datagrams(subscriber_socket) == []
 
 
 def test_lookalikes_of_the_routers_traffic_reach_no_other_socket(pair):

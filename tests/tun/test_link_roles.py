@@ -97,6 +97,18 @@ def test_backbone_carries_validated_packets_to_the_other_site(testbed):
     wait_for_deliveries(Host(first.host.namespace, [UNROUTED_ADDRESSES[4]]), beta.host, count=5)
 
 
+def test_routes_through_a_sibling_admit_no_source_on_another_link(testbed, pair):
+    gateway = pair.beta.gateway
+    sibling, link = connect_network(testbed, gateway)
+    gateway.run_setup_command("--sibling", link)
+    for prefix in parse_networks("200.0.0.0/5", "2001:db8:e000::/36"):
+        gateway.host.run("ip", "route", "add", prefix, "via", sibling.addresses[prefix.version])
+    customer = Host(sibling.namespace, UNROUTED_ADDRESSES.values())
+
+    check_flows(create_flows(customer, pair.non_member)
+                + create_forbidden_flows(pair.beta.host, pair.non_member, UNROUTED_ADDRESSES))
+
+
 class PointToPointLink(BackgroundTask):
     """Joins two hosts with a link "tunnel" that has no link layer, like PPP or WireGuard."""
 

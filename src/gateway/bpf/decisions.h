@@ -68,13 +68,4 @@ BPF_INLINE bool is_passed(Decision decision, const Packet& packet) {
   return decision.action == Action::kPass && (decision.inspected_features & packet.features) == 0;
 }
 
-BPF_INLINE void count_drop(__u8 reason) {
-  SharedTable* table = get_shared_table();
-  if (table == nullptr) return;
-  const __u64 cpu = call_helper<BPF_FUNC_get_smp_processor_id, __u32>();
-  __sync_fetch_and_add(
-      &table->drop_counts[hide_value(cpu) % kMaxCpuCount][hide_value(reason) % kMaxDropReasonCount],
-      1);
-}
-
 }  // namespace zanmere::bpf

@@ -93,6 +93,7 @@ struct PassedFlow {
 
 /// The watcher maps this into its memory, so that it needs no system call and no lock.
 struct HostState {
+  HostSettings settings;
   /// The programs drop the host's routing sessions while either is set.
   bool is_withdrawn;
   bool has_router_failed;

@@ -9,11 +9,8 @@ BPF_MAP(host_addresses, BPF_MAP_TYPE_HASH, 1 << 17, zanmere::bpf::AddressKey, __
         BPF_F_NO_PREALLOC)
 BPF_MAP(node_endpoints, BPF_MAP_TYPE_HASH, 1 << 14, zanmere::bpf::EndpointKey, __u32,
         BPF_F_NO_PREALLOC)
-BPF_MAP(host_state, BPF_MAP_TYPE_ARRAY, 1, __u32, zanmere::bpf::HostState, BPF_F_MMAPABLE)
 
 namespace zanmere::bpf {
-
-BPF_INLINE HostState* get_host_state() { return find_map_value<HostState>(&host_state); }
 
 /// Returns a set of `AddressFlag` bits, which is empty unless the host has `address`.
 BPF_INLINE __u32 find_address_flags(const AddressKey& address) {
@@ -102,11 +99,12 @@ BPF_INLINE Decision decide_host_input(__sk_buff* buffer, const Packet& packet, L
 }
 
 /// Returns whether a packet of the host is a tagged datagram, which needs no lookup.
-BPF_INLINE bool is_router_datagram(__sk_buff* buffer, const Packet& packet, __u32 router_user_id) {
+BPF_INLINE bool is_router_datagram(__sk_buff* buffer, const Packet& packet) {
   const TransportFields& fields = packet.transport;
   // A router sends from many ports, and other programs may have its user.
   return fields.is_tagged_datagram &&
-         ((call_helper<BPF_FUNC_get_socket_uid, __u32>(buffer) == router_user_id &&
+         ((call_helper<BPF_FUNC_get_socket_uid, __u32>(buffer) ==
+               host_state.settings.router_user_id &&
            find_endpoint_flags({}, fields.destination_port, kUdpProtocol) != 0) ||
           (find_endpoint_flags(packet.source, fields.source_port, kUdpProtocol) & kOwnRouter) != 0);
 }
@@ -146,9 +144,9 @@ BPF_GLOBAL int replace_error_source(__sk_buff* buffer, const Packet* packet,
 
 /// Returns whether a withdrawal from routing blocks the packet. Without VRRP input, the host would
 /// make itself the master.
-BPF_INLINE bool is_blocked_session(const HostState& state, const Packet& packet) {
+BPF_INLINE bool is_blocked_session(const Packet& packet) {
   constexpr __u8 kVrrpProtocol = 112;
-  return (state.is_withdrawn || state.has_router_failed) &&
+  return (host_state.is_withdrawn || host_state.has_router_failed) &&
          (packet.features & kRoutingProtocol) != 0 && packet.transport.protocol != kVrrpProtocol &&
          (packet.is_link_scope || find_address_flags(packet.destination) != 0);
 }

@@ -34,20 +34,17 @@ struct WideKey {
 }
 
 /// Returns the index of the first of the sorted `keys` that is not less than `key`, or else the
-/// last index. `first_step` is half the number of keys in use, which is a power of 2.
+/// last index. `size` is the number of keys in use, which is a power of 2.
 template <typename Key, __u32 Count>
 [[gnu::always_inline]] inline __u64 search_keys(const Key (&keys)[Count], const Key& key,
-                                                __u64 first_step = Count / 2) {
+                                                __u64 size = Count) {
   static_assert((Count & (Count - 1)) == 0);
   __u64 index = 0;
-  __u64 step = first_step;
 #pragma GCC unroll 16
-  for (__u32 max_step = Count / 2; max_step > 0; max_step /= 2) {
-    if (step == 0) break;
-    index += step & -is_less(keys[hide_value(index + step - 1) & (Count - 1)], key);
-    step /= 2;
+  for (__u64 step = Count / 2; step > 0; step /= 2) {
+    if (step < size) index += step * is_less(keys[index + step - 1], key);
   }
-  return hide_value(index) & (Count - 1);
+  return index;
 }
 
 /// The label of the addresses whose page is not in the table.
@@ -63,14 +60,10 @@ struct LabelMap {
   static constexpr __u32 kLeafCount = sizeof(Key) == 4 ? 32 : 16;
   static constexpr __u32 kLeafCapacity = (64 + sizeof(Key)) / (sizeof(Key) + sizeof(__u16));
 
-  /// One cache line. The key of its last interval is in the page.
+  /// One cache line. The key of its last interval is in `leaf_keys`.
   struct alignas(64) Leaf {
     Key keys[kLeafCapacity - 1];
     __u16 labels[kLeafCapacity];
-  };
-  struct Page {
-    Key keys[kLeafCount];
-    Leaf leaves[kLeafCount];
   };
   struct Directory {
     /// A power of 2, or 0 before the first use.
@@ -82,15 +75,19 @@ struct LabelMap {
 
   /// By the lowest bit of the table's generation.
   Directory directories[2];
-  Page pages[PageCount];
+  /// By page. The keys are apart from the leaves, so that they need few entries of the TLB.
+  alignas(128) Key leaf_keys[PageCount][kLeafCount];
+  Leaf leaves[PageCount][kLeafCount];
 
   [[gnu::always_inline]] __u16 find_label(__u64 generation, const Key& key) const {
     const Directory& directory = directories[generation & 1];
     const __u64 page_index =
-        directory.page_indexes[search_keys(directory.keys, key, directory.size / 2)];
+        hide_value(directory.page_indexes[search_keys(directory.keys, key, directory.size)]) %
+        PageCount;
     if (page_index == 0) return kUnknownLabel;
-    const Page& page = pages[hide_value(page_index) & (PageCount - 1)];
-    const Leaf& leaf = page.leaves[search_keys(page.keys, key)];
+    // BPF has no prefetch instruction. This load overlaps the misses of the keys' cache lines.
+    hide_value(*reinterpret_cast<const volatile __u32*>(&leaf_keys[page_index][kLeafCount - 1]));
+    const Leaf& leaf = leaves[page_index][search_keys(leaf_keys[page_index], key)];
     __u64 offset = 0;
 #pragma GCC unroll 16
     for (const Key& last : leaf.keys) offset += is_less(last, key);

@@ -16,8 +16,12 @@ struct Packet {
   AddressKey source;
   AddressKey destination;
   TransportFields transport;
+  /// That of the IP packet, according to its header, but at most that of the frame.
+  __u32 size;
   /// A set of `Feature` bits. It may have more than the packet has.
   __u8 features;
+  /// The caller of `parse_packet` sets this one.
+  bool has_ethernet_header;
   bool is_ipv6;
   bool is_fragment;
   /// The destination is multicast, broadcast or link-local, so the kernel does not forward it.
@@ -43,14 +47,28 @@ BPF_INLINE bool load_bytes(__sk_buff* buffer, __u32 offset, void* output, __u32 
   return load();
 }
 
+/// Like `load_bytes`, but needs no helper call for the usual Ethernet frame.
+template <__u32 Size>
+BPF_INLINE bool load_header(__sk_buff* buffer, const Packet& packet, __u64 offset, void* output) {
+  const auto* frame = reinterpret_cast<const ethhdr*>(__u64{buffer->data});
+  const __u8* start = reinterpret_cast<const __u8*>(frame + 1) + offset;
+  const auto* end = reinterpret_cast<const __u8*>(__u64{buffer->data_end});
+  // A VLAN device without REORDER_HDR leaves its tag in the frame.
+  if (!packet.has_ethernet_header || reinterpret_cast<const __u8*>(frame + 1) > end ||
+      start + Size > end || frame->h_proto != buffer->protocol)
+    return load_bytes(buffer, offset, output, Size);
+  __builtin_memcpy(static_cast<__u32*>(output), reinterpret_cast<const __u32*>(start), Size);
+  return true;
+}
+
 BPF_INLINE __u16 load_big_u16(const __u8* bytes) { return bytes[0] << 8 | bytes[1]; }
 
 /// `size` is that of the IP payload at `offset`.
 BPF_INLINE void parse_transport_header(__sk_buff* buffer, __u32 offset, int size, Packet& packet) {
   TransportFields& fields = packet.transport;
   alignas(4) __u8 header[16]{};
-  if (size < 8 || !(size >= 16 ? load_bytes(buffer, offset, header, 16)
-                               : load_bytes(buffer, offset, header, 8)))
+  if (size < 8 || !(size >= 16 ? load_header<16>(buffer, packet, offset, header)
+                               : load_header<8>(buffer, packet, offset, header)))
     return;
   const bool is_tcp = fields.protocol == kTcpProtocol && size >= 20;
   if (is_tcp || fields.protocol == kUdpProtocol) {
@@ -76,7 +94,7 @@ BPF_INLINE bool is_extension_header(__u8 type) {
   return type == 0 || type == 43 || type == 44 || type == 51 || type == 60;
 }
 
-/// Fills `*packet`, which must be zero, and returns a `ParseResult`.
+/// Fills the other fields of `*packet`, which must be zero, and returns a `ParseResult`.
 BPF_GLOBAL int parse_packet(__sk_buff* buffer, Packet* packet) {
   if (packet == nullptr) return kMalformedPacket;
   union {
@@ -89,7 +107,8 @@ BPF_GLOBAL int parse_packet(__sk_buff* buffer, Packet* packet) {
   int payload_size = 0;
   // The router reads the version from the header, so it must equal that of the link layer.
   if (buffer->protocol == __builtin_bswap16(ETH_P_IP)) {
-    if (!load_bytes(buffer, 0, &header, 20) || bytes[0] >> 4 != 4) return kMalformedPacket;
+    if (!load_header<20>(buffer, *packet, 0, &header) || bytes[0] >> 4 != 4)
+      return kMalformedPacket;
     packet->source = {{kIpv4Marker, 0, 0, words[3]}};
     packet->destination = {{kIpv4Marker, 0, 0, words[4]}};
     packet->transport.protocol = bytes[9];
@@ -99,7 +118,8 @@ BPF_GLOBAL int parse_packet(__sk_buff* buffer, Packet* packet) {
     if (header_size != 20) packet->features = kOptions;
     payload_size = load_big_u16(bytes + 2) - header_size;
   } else if (buffer->protocol == __builtin_bswap16(ETH_P_IPV6)) {
-    if (!load_bytes(buffer, 0, &header, 40) || bytes[0] >> 4 != 6) return kMalformedPacket;
+    if (!load_header<40>(buffer, *packet, 0, &header) || bytes[0] >> 4 != 6)
+      return kMalformedPacket;
     packet->source = {{words[2], words[3], words[4], words[5]}};
     packet->destination = {{words[6], words[7], words[8], words[9]}};
     packet->transport.protocol = bytes[6];
@@ -116,6 +136,8 @@ BPF_GLOBAL int parse_packet(__sk_buff* buffer, Packet* packet) {
   } else {
     return kOtherProtocol;
   }
+  const __u32 claimed_size = header_size + payload_size;
+  packet->size = claimed_size < buffer->len ? claimed_size : buffer->len;
   if (!packet->is_fragment) parse_transport_header(buffer, header_size, payload_size, *packet);
   if (is_routing_protocol(packet->transport)) packet->features |= kRoutingProtocol;
   if (classify_traffic(packet->transport, Direction::kInbound) != 0)

@@ -8,20 +8,23 @@ BPF_MAP(links, BPF_MAP_TYPE_HASH, 1 << 16, __u32, zanmere::bpf::LinkEntry, BPF_F
 
 namespace zanmere::bpf {
 
+/// That of the client's MAC address in a frame with DHCP.
+constexpr __u32 kDhcpClientOffset = ETH_HLEN + 20 + 8 + 28;
+
 BPF_INLINE LinkEntry find_link(__u32 index) {
   const auto* entry = find_map_value<const LinkEntry>(&links, index);
   return entry == nullptr ? LinkEntry{.index = index} : *entry;
 }
 
-/// Returns whether a frame on a bridge's port is for the bridge itself.
-BPF_INLINE bool is_for_bridge(__sk_buff* buffer, const LinkEntry& port) {
+/// Returns whether the frame has the MAC address of `link` at `offset`.
+BPF_INLINE bool has_mac_address(__sk_buff* buffer, __u32 offset, const LinkEntry& link) {
   __u8 address[ETH_ALEN]{};
-  call_helper<BPF_FUNC_skb_load_bytes>(buffer, 0, address, sizeof address);
+  call_helper<BPF_FUNC_skb_load_bytes>(buffer, offset, address, sizeof address);
   __u8 difference = 0;
 #pragma unroll
   for (int index = 0; index < ETH_ALEN; ++index)
-    difference |= address[index] ^ port.mac_address[index];
-  return difference == 0 || buffer->pkt_type != PACKET_OTHERHOST;
+    difference |= address[index] ^ link.mac_address[index];
+  return link.is_ethernet && difference == 0;
 }
 
 BPF_INLINE int admit_packet(__sk_buff* buffer, __u32 mark, __u32 index = kUncheckedIndex) {
@@ -53,7 +56,11 @@ BPF_GLOBAL int filter_outside_arrival(__sk_buff* buffer, const Packet* packet,
   // The link on which the packet leaves shows whether the destination is a customer's.
   if (is_listed && is_passed(decisions.by_rule[kBareToCustomer], *packet))
     return admit_packet(buffer, kCheckedMark);
-  if (const __u32 flags = find_address_flags(packet->destination)) {
+  // An address of the host would not change the decision on the packets of a plain flood.
+  const bool is_plain = is_listed && packet->features == 0 && !packet->is_neighbor_discovery &&
+                        (decisions.destination_flags & kValidatedHost) != 0 &&
+                        decisions.by_rule[kHostInput].action == Action::kDrop;
+  if (const __u32 flags = is_plain ? 0 : find_address_flags(packet->destination)) {
     const Decision decision =
         decide_host_input(buffer, *packet, link->role, flags, decisions, has_table);
     if (is_passed(decision, *packet)) return admit_packet(buffer, kCheckedMark);
@@ -61,8 +68,13 @@ BPF_GLOBAL int filter_outside_arrival(__sk_buff* buffer, const Packet* packet,
   } else if (!is_listed && is_passed(decisions.by_rule[kHostInput], *packet)) {
     // The host may have the address, although the watcher has not entered it yet.
     return admit_packet(buffer, kRouteLookupMark);
+  } else if (packet->transport.destination_port == kDhcpPorts[1] &&
+             has_mac_address(buffer, kDhcpClientOffset, *link)) {
+    // The next lease can depend on this offer. Only packet sockets take a frame of this type.
+    call_helper<BPF_FUNC_skb_change_type>(buffer, PACKET_OTHERHOST);
+    return TC_ACT_UNSPEC;
   }
-  if (!is_listed) return drop_packet(DropReason::kNoRoute);
+  if (!is_listed) return drop_packet(buffer, packet->size, DropReason::kNoRoute);
   diversion.link = *link;
   return divert_packet(buffer, packet, &diversion);
 }
@@ -139,16 +151,15 @@ BPF_GLOBAL int filter_inside_departure(__sk_buff* buffer, const Packet* packet,
 }
 
 BPF_GLOBAL int filter_host_output(__sk_buff* buffer, Packet* packet, const LinkEntry* link) {
-  const HostSettings* settings = get_host_settings();
-  if (packet == nullptr || link == nullptr || settings == nullptr) return TC_ACT_SHOT;
+  if (packet == nullptr || link == nullptr) return TC_ACT_SHOT;
   PairDecisions decisions{};
-  if (is_router_datagram(buffer, *packet, settings->router_user_id) ||
-      find_decisions(packet, false, &decisions) == 0)
+  if (is_router_datagram(buffer, *packet) || find_decisions(packet, false, &decisions) == 0)
     return TC_ACT_UNSPEC;
   if (packet->features == kIcmpError && (decisions.source_flags & kOwnSource) == 0) {
     // An error about a member's packet needs a source that gets a tag.
     const AddressKey original = packet->source;
-    const AddressKey replacement = settings->error_sources[hide_value(packet->is_ipv6) & 1];
+    const AddressKey replacement =
+        host_state.settings.error_sources[hide_value(packet->is_ipv6) & 1];
     packet->source = replacement;
     find_decisions(packet, false, &decisions);
     packet->source = original;
@@ -165,27 +176,25 @@ BPF_GLOBAL int filter_host_output(__sk_buff* buffer, Packet* packet, const LinkE
 }
 
 /// Tells the watcher that the host's firewall has forwarded a packet.
-BPF_INLINE void record_forwarding(HostState& state, const Packet& packet, bool is_inbound) {
-  if (!state.has_forwarded) state.has_forwarded = true;
-  PassedFlow& flow = state.passed_flows[hide_value(packet.is_ipv6) & 1];
+BPF_INLINE void record_forwarding(const Packet& packet, bool is_inbound) {
+  if (!host_state.has_forwarded) host_state.has_forwarded = true;
+  PassedFlow& flow = host_state.passed_flows[hide_value(packet.is_ipv6) & 1];
   const TransportFields& fields = packet.transport;
   if (flow.is_valid || (fields.protocol != kUdpProtocol && !fields.is_connection_request)) return;
   flow = {packet.source,   packet.destination, fields.destination_port,
           fields.protocol, is_inbound,         true};
 }
 
-BPF_INLINE bool has_router_mark(const __sk_buff* buffer, const HostSettings& settings) {
-  return (buffer->mark & ~kMarkMask) == settings.router_mark;
+BPF_INLINE bool has_router_mark(const __sk_buff* buffer) {
+  return (buffer->mark & ~kMarkMask) == host_state.settings.router_mark;
 }
 
 extern "C" {
 
 BPF_SECTION("tc") int zanmere_ingress(__sk_buff* buffer) {
-  const HostSettings* settings = get_host_settings();
-  HostState* state = get_host_state();
-  if (settings == nullptr || state == nullptr) return TC_ACT_SHOT;
-  const bool is_from_router = has_router_mark(buffer, *settings);
-  if (is_from_router && state->has_forwarded && !state->is_withdrawn && !state->has_router_failed)
+  const bool is_from_router = has_router_mark(buffer);
+  if (is_from_router && host_state.has_forwarded && !host_state.is_withdrawn &&
+      !host_state.has_router_failed)
     return accept_router_output(buffer, buffer->mark & kMarkMask);
   const LinkEntry link = find_link(buffer->ifindex);
   if (!is_from_router) {
@@ -194,7 +203,8 @@ BPF_SECTION("tc") int zanmere_ingress(__sk_buff* buffer) {
       return TC_ACT_UNSPEC;
     buffer->mark &= ~kMarkMask;
     buffer->tc_index = 0;
-    if (link.is_port && !is_for_bridge(buffer, link)) return admit_packet(buffer, kCheckedMark, 0);
+    if (link.is_port && buffer->pkt_type == PACKET_OTHERHOST && !has_mac_address(buffer, 0, link))
+      return admit_packet(buffer, kCheckedMark, 0);
     // Another device gets the frame, and has a role of its own.
     if (link.is_port ? link.role == LinkRole::kUnlisted : buffer->pkt_type == PACKET_OTHERHOST)
       return TC_ACT_UNSPEC;
@@ -202,14 +212,15 @@ BPF_SECTION("tc") int zanmere_ingress(__sk_buff* buffer) {
     // The kernel would remove further tags with the VLAN ID 0, and not run this program again.
     if (buffer->protocol == __builtin_bswap16(ETH_P_8021Q) ||
         buffer->protocol == __builtin_bswap16(ETH_P_8021AD))
-      return drop_packet(DropReason::kUnsupportedFrame);
+      return drop_packet(buffer, buffer->len, DropReason::kUnsupportedFrame);
   }
-  Packet packet{};
+  Packet packet{.has_ethernet_header = link.is_ethernet};
   const int result = parse_packet(buffer, &packet);
   if (result == kOtherProtocol) return TC_ACT_UNSPEC;
-  if (result != kIpPacket) return drop_packet(DropReason::kMalformed);
+  if (result != kIpPacket) return drop_packet(buffer, buffer->len, DropReason::kMalformed);
   const bool is_listed = link.role != LinkRole::kUnlisted;
-  if (is_listed && is_blocked_session(*state, packet)) return drop_packet(DropReason::kWithdrawn);
+  if (is_listed && is_blocked_session(packet))
+    return drop_packet(buffer, packet.size, DropReason::kWithdrawn);
 
   int action = TC_ACT_UNSPEC;
   if (is_from_router) {
@@ -222,43 +233,44 @@ BPF_SECTION("tc") int zanmere_ingress(__sk_buff* buffer) {
     if (action != TC_ACT_UNSPEC) return action;
     if (link.is_port) buffer->tc_index |= kFromPortIndex;
   }
-  if (is_listed && !state->has_forwarded && find_address_flags(packet.destination) == 0)
-    __sync_fetch_and_add(&state->entered_count, 1);
+  if (is_listed && !host_state.has_forwarded && find_address_flags(packet.destination) == 0)
+    __sync_fetch_and_add(&host_state.entered_count, 1);
   return action;
 }
 
 BPF_SECTION("tc") int zanmere_egress(__sk_buff* buffer) {
-  const HostSettings* settings = get_host_settings();
-  HostState* state = get_host_state();
-  if (settings == nullptr || state == nullptr) return TC_ACT_SHOT;
-  if (has_router_mark(buffer, *settings)) {
+  if (has_router_mark(buffer)) {
     buffer->mark = 0;
     return TC_ACT_UNSPEC;
   }
   // The program of a VLAN device has decided.
   if (buffer->vlan_present != 0) return TC_ACT_UNSPEC;
-  Packet packet{};
-  if (parse_packet(buffer, &packet) != kIpPacket || packet.is_link_scope) return TC_ACT_UNSPEC;
-  const LinkEntry link = find_link(buffer->ifindex);
-  // The program of the bridge has decided, or the frame only crosses it.
-  if (link.is_port) return TC_ACT_UNSPEC;
   const __u32 index = buffer->tc_index & ~kFromPortIndex;
   const __u32 mark = buffer->mark & kMarkMask;
+  const bool has_input_link = buffer->ingress_ifindex != 0;
+  // The IPv6 fragments that the kernel makes of a reassembled packet have only its `tc_index`.
+  const LinkRole origin = has_input_link          ? find_link(buffer->ingress_ifindex).role
+                          : index == kInsideIndex ? LinkRole::kInside
+                                                  : LinkRole::kUpstream;
+  // Most inbound packets need no second look, and have nothing new for `record_forwarding`.
+  if (has_input_link && is_upstream_role(origin) && mark == 0 && host_state.has_forwarded &&
+      (index == kUpstreamIndex || index == kValidatedIndex) &&
+      host_state.passed_flows[buffer->protocol == __builtin_bswap16(ETH_P_IPV6)].is_valid)
+    return TC_ACT_UNSPEC;
+  const LinkEntry link = find_link(buffer->ifindex);
+  Packet packet{.has_ethernet_header = link.is_ethernet};
+  // At a port, the program of the bridge has decided, or the frame only crosses it.
+  if (link.is_port || parse_packet(buffer, &packet) != kIpPacket || packet.is_link_scope)
+    return TC_ACT_UNSPEC;
   buffer->mark &= ~kMarkMask;
-  LinkRole origin = LinkRole::kUpstream;
-  if (buffer->ingress_ifindex != 0) {
-    origin = find_link(buffer->ingress_ifindex).role;
-  } else if (!packet.is_fragment || index < kUncheckedIndex || index > kValidatedIndex) {
+  if (!has_input_link &&
+      (!packet.is_fragment || index < kUncheckedIndex || index > kValidatedIndex))
     return is_upstream_role(link.role) ? filter_host_output(buffer, &packet, &link) : TC_ACT_UNSPEC;
-  } else if (index == kInsideIndex) {
-    // The IPv6 fragments that the kernel makes of a reassembled packet have only its `tc_index`.
-    origin = LinkRole::kInside;
-  }
-  if (origin == LinkRole::kUnlisted) return drop_packet(DropReason::kNoRoute);
-  record_forwarding(*state, packet, is_upstream_role(origin));
+  if (origin == LinkRole::kUnlisted) return drop_packet(buffer, packet.size, DropReason::kNoRoute);
+  record_forwarding(packet, is_upstream_role(origin));
   // The nftables chain is absent, and has not looked the source up.
   if (origin == LinkRole::kCustomer && mark == kRouteLookupMark)
-    return drop_packet(DropReason::kSourceNotOwned);
+    return drop_packet(buffer, packet.size, DropReason::kSourceNotOwned);
   if (index == kValidatedIndex) return TC_ACT_UNSPEC;
   const bool is_from_outside = origin == LinkRole::kSibling
                                    ? index == kUncheckedIndex || index == kUpstreamIndex

@@ -3,7 +3,7 @@
 #include "gateway/bpf/decisions.h"
 #include "rules/drop_reason.h"
 
-// Passes packets to the router, and returns its output to the host's stack.
+// Drops packets or passes them to the router, and returns its output to the host's stack.
 
 namespace zanmere::bpf {
 
@@ -34,7 +34,8 @@ enum BudgetKind : __u32 { kSampleBudget, kInspectionBudget, kBudgetKindCount };
 
 }  // namespace zanmere::bpf
 
-BPF_MAP(host_settings, BPF_MAP_TYPE_ARRAY, 1, __u32, zanmere::bpf::HostSettings, 0)
+// libbpf makes a map of this section, which the programs address without a lookup.
+BPF_SECTION(".data.host") zanmere::bpf::HostState host_state;
 BPF_MAP(resume_points, BPF_MAP_TYPE_LRU_HASH, 32'768, zanmere::bpf::FlowKey,
         zanmere::bpf::ResumePoint, 0)
 BPF_MAP(budgets, BPF_MAP_TYPE_PERCPU_ARRAY, zanmere::bpf::kBudgetKindCount, __u32,
@@ -57,10 +58,6 @@ enum PacketIndex : __u32 {
   kFromPortIndex = 8,
 };
 
-BPF_INLINE const HostSettings* get_host_settings() {
-  return find_map_value<const HostSettings>(&host_settings);
-}
-
 BPF_INLINE FlowKey make_flow_key(const Packet& packet) {
   return {packet.source, packet.destination, packet.transport.source_port,
           packet.transport.destination_port, packet.transport.protocol};
@@ -74,18 +71,30 @@ BPF_INLINE bool take_budget(BudgetKind kind) {
   return ++budget->used_count <= (kind == kSampleBudget ? kMaxSampleRate : kMaxInspectionRate);
 }
 
-BPF_INLINE int drop_packet(DropReason reason) {
-  count_drop(static_cast<__u8>(reason));
+/// Counts and samples a packet, and returns the tc action. `size` is `Packet::size` or, without an
+/// IP header, that of the frame.
+BPF_GLOBAL int drop_packet(__sk_buff* buffer, __u32 size, DropReason reason) {
+  SharedTable* table = get_shared_table();
+  if (table == nullptr) return TC_ACT_SHOT;
+  const __u64 cpu = hide_value(call_helper<BPF_FUNC_get_smp_processor_id, __u32>()) % kMaxCpuCount;
+  DropCounts& counts = table->drop_counts[cpu][hide_value(__u8(reason)) % kMaxDropReasonCount];
+  __sync_fetch_and_add(&counts.packet_count, 1);
+  __sync_fetch_and_add(&counts.byte_count, size);
+  const __u32 interval = table->sampling_interval;
+  if (interval == 0 || call_helper<BPF_FUNC_get_prandom_u32, __u32>() % interval != 0)
+    return TC_ACT_SHOT;
+  const __u64 index = __sync_fetch_and_add(&table->drop_sample_count, 1);
+  KernelSample& sample = table->drop_samples[hide_value(index) % kDropSampleCount];
+  __sync_lock_test_and_set(&sample.sequence_number, 0);
+  const __u64 header_size = hide_value(size < sizeof sample.header ? size : sizeof sample.header);
+  const bool has_header = header_size > 0 && header_size <= sizeof sample.header &&
+                          load_bytes(buffer, 0, sample.header, header_size);
+  sample.header_size = has_header ? header_size : 0;
+  sample.size = size;
+  sample.link_index = buffer->ingress_ifindex;
+  sample.reason = static_cast<__u8>(reason);
+  __sync_lock_test_and_set(&sample.sequence_number, index + 1);
   return TC_ACT_SHOT;
-}
-
-BPF_INLINE int redirect_to_router(__sk_buff* buffer, bool is_from_inside) {
-  const HostSettings* settings = get_host_settings();
-  if (settings == nullptr) return TC_ACT_SHOT;
-  // The device would insert a priority tag into the IP header.
-  if (buffer->vlan_present != 0) call_helper<BPF_FUNC_skb_vlan_pop>(buffer);
-  return call_helper<BPF_FUNC_redirect>(
-      is_from_inside ? settings->inside_device_index : settings->upstream_device_index, __u64{0});
 }
 
 BPF_INLINE void store_resume_point(__sk_buff* buffer, const Packet& packet, const LinkEntry& link,
@@ -118,16 +127,22 @@ BPF_GLOBAL int divert_packet(__sk_buff* buffer, const Packet* packet, const Dive
   if (is_inspected && decision.action != Action::kInspect && !diversion->is_from_inside &&
       (decision.inspected_features & packet->features & (kRoutingProtocol | kNodeProtocol)) == 0 &&
       !take_budget(kInspectionBudget)) {
-    if (decision.action != Action::kDrop) return drop_packet(DropReason::kOverload);
+    if (decision.action != Action::kDrop)
+      return drop_packet(buffer, packet->size, DropReason::kOverload);
     is_inspected = false;
   }
   if (is_inspected) {
     store_resume_point(buffer, *packet, diversion->link, diversion->is_egress);
   } else if (decision.action == Action::kDrop && !take_budget(kSampleBudget)) {
-    return drop_packet(static_cast<DropReason>(decision.drop_reason));
+    return drop_packet(buffer, packet->size, static_cast<DropReason>(decision.drop_reason));
   }
+  // The device would insert a priority tag into the IP header.
+  if (buffer->vlan_present != 0) call_helper<BPF_FUNC_skb_vlan_pop>(buffer);
   // The router drops a sample for the same reason, and records it for its reports.
-  return redirect_to_router(buffer, diversion->is_from_inside);
+  const HostSettings& settings = host_state.settings;
+  return call_helper<BPF_FUNC_redirect>(
+      diversion->is_from_inside ? settings.inside_device_index : settings.upstream_device_index,
+      __u64{0});
 }
 
 BPF_INLINE bool add_ethernet_header(__sk_buff* buffer, const __u8 (&mac_addresses)[2 * ETH_ALEN]) {
@@ -151,9 +166,9 @@ BPF_INLINE int accept_router_output(__sk_buff* buffer, __u32 mark) {
 
 /// The program of both TUN devices.
 BPF_INLINE int resume_packet(__sk_buff* buffer) {
-  const HostSettings* settings = get_host_settings();
+  const HostSettings& settings = host_state.settings;
   Packet packet{};
-  if (settings == nullptr || parse_packet(buffer, &packet) != kIpPacket) return TC_ACT_SHOT;
+  if (parse_packet(buffer, &packet) != kIpPacket) return TC_ACT_SHOT;
   __u32 first_word = 0;
   if (buffer->len <= ETH_HLEN + kResetPacketSize &&
       load_bytes(buffer, 0, &first_word, sizeof first_word) &&
@@ -169,20 +184,20 @@ BPF_INLINE int resume_packet(__sk_buff* buffer) {
   if (is_resumed) {
     point = *stored;
     if (point.link.role == LinkRole::kCustomer) mark = kRouteLookupMark;
-  } else if (buffer->ifindex == settings->inside_device_index) {
-    point.link = settings->delivery_links[hide_value(packet.is_ipv6) & 1];
+  } else if (buffer->ifindex == settings.inside_device_index) {
+    point.link = settings.delivery_links[hide_value(packet.is_ipv6) & 1];
     mark = kTaggedMark;
     if (point.link.index == 0) return accept_router_output(buffer, mark);
   } else if (packet.is_probe) {
-    point.link = settings->probe_link;
+    point.link = settings.probe_link;
   } else {
     // The router has sent a packet natively although the table has said `kTag`.
-    buffer->mark = settings->router_mark;
+    buffer->mark = settings.router_mark;
     if (!add_ethernet_header(buffer, point.mac_addresses)) return TC_ACT_SHOT;
     return call_helper<BPF_FUNC_redirect_neigh>(
-        settings->delivery_links[hide_value(packet.is_ipv6) & 1].index, nullptr, 0, __u64{0});
+        settings.delivery_links[hide_value(packet.is_ipv6) & 1].index, nullptr, 0, __u64{0});
   }
-  buffer->mark = settings->router_mark | mark;
+  buffer->mark = settings.router_mark | mark;
   if (point.is_egress == 0) __builtin_memcpy(point.mac_addresses, point.link.mac_address, ETH_ALEN);
   if (point.link.is_ethernet && !add_ethernet_header(buffer, point.mac_addresses))
     return TC_ACT_SHOT;

@@ -9,7 +9,7 @@ namespace zanmere::bpf {
 
 /// Increment it with any change of a structure that outlasts a process: those of this header, of
 /// label_map.h and of host_maps.h.
-constexpr __u32 kLayoutVersion = 1;
+constexpr __u32 kLayoutVersion = 2;
 
 /// Zero is `kInspect`, so a table that no router has written leaves every decision to the router.
 enum class Action : __u8 {
@@ -78,8 +78,6 @@ struct alignas(8) PairDecisions {
   Decision by_rule[kRuleCount];
   __u8 source_flags;
   __u8 destination_flags;
-
-  friend bool operator==(const PairDecisions&, const PairDecisions&) = default;
 };
 
 enum LeaseState : __u8 {
@@ -120,6 +118,23 @@ constexpr __u32 kMaxDropReasonCount = 64;
 /// Higher CPU numbers share the counters of lower ones.
 constexpr __u32 kMaxCpuCount = 256;
 
+struct DropCounts {
+  __u64 packet_count;
+  __u64 byte_count;
+};
+
+/// A dropped packet, for the router's flow export.
+struct alignas(64) KernelSample {
+  /// The sample's index plus 1, and 0 while a program writes the other fields.
+  __u64 sequence_number;
+  __u32 size;
+  __u32 link_index;
+  __u8 reason;
+  __u8 header_size;
+  __u8 header[80];
+};
+constexpr __u32 kDropSampleCount = 4096;
+
 struct SharedTable {
   /// Its lowest bit selects the bank and the directories. It is 0 until a router has published.
   /// The router writes only memory that the current generation does not use, and then increments
@@ -142,7 +157,12 @@ struct SharedTable {
   alignas(64) Source source;
 
   /// The programs write these. They omit the samples that the router gets and counts itself.
-  alignas(64) __u64 drop_counts[kMaxCpuCount][kMaxDropReasonCount];
+  alignas(64) DropCounts drop_counts[kMaxCpuCount][kMaxDropReasonCount];
+  /// The programs sample one in this many of those drops, or none if it is 0.
+  __u32 sampling_interval;
+  /// A ring that the programs overwrite, and the number of samples that they have started.
+  alignas(64) __u64 drop_sample_count;
+  KernelSample drop_samples[kDropSampleCount];
 
   Bank banks[2];
   LabelMap<__u32, 1 << 14> ipv4;

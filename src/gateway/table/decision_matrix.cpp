@@ -280,16 +280,4 @@ void DecisionMatrix::write_bank(const Authorization& authorization, Instant now,
   }
 }
 
-bool DecisionMatrix::are_banks_equal(const bpf::Bank& left, const bpf::Bank& right) const {
-  for (int state = 0; state < bpf::kLeaseStateCount; ++state) {
-    for (std::size_t source = 0; source <= classes_.size(); ++source) {
-      if (!std::equal(left.decisions[state][source],
-                      left.decisions[state][source] + classes_.size() + 1,
-                      right.decisions[state][source]))
-        return false;
-    }
-  }
-  return true;
-}
-
 }  // namespace zanmere::gateway

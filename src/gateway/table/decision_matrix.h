@@ -16,8 +16,6 @@ class DecisionMatrix {
   /// Writes the parts of `bank` that the classes use. The lease deadline of `authorization` does
   /// not matter, because the bank has the decisions for each lease state.
   void write_bank(const Authorization& authorization, Instant now, bpf::Bank& bank) const;
-  /// Requires that this object has written both banks.
-  [[nodiscard]] bool are_banks_equal(const bpf::Bank& left, const bpf::Bank& right) const;
 
  private:
   /// By label.

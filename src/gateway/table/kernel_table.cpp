@@ -61,15 +61,13 @@ void KernelTable::publish_rules(const AddressTable& addresses, bool has_new_addr
   if (!addresses.has_states() && !matrix_ &&
       !Rules(addresses, authorization, now).passes_natively())
     return;
-  const std::uint64_t generation = load_word(table_->generation);
-  if (generation != generation_) {
+  if (load_word(table_->generation) != generation_) {
     matrix_.reset();
     ipv4_writer_.forget_pages();
     ipv6_writer_.forget_pages();
     divided_writer_.forget_pages();
   }
-  has_new_addresses |= !matrix_;
-  if (has_new_addresses) matrix_.emplace(addresses);
+  if (has_new_addresses || !matrix_) matrix_.emplace(addresses);
   const __u64 deadline_ns =
       authorization.is_removed
           ? 0
@@ -77,15 +75,9 @@ void KernelTable::publish_rules(const AddressTable& addresses, bool has_new_addr
   store_word(table_->lease_deadline_ns,
              std::min(deadline_ns, load_word(table_->lease_deadline_ns)));
 
-  bpf::Bank& next = table_->banks[(generation + 1) % 2];
-  matrix_->write_bank(authorization, now, next);
-  if (has_new_addresses || !matrix_->are_banks_equal(table_->banks[generation % 2], next)) {
-    // The pages of the previous generation are free after the first attempt.
-    if (!publish_generation(addresses.get_labels())) {
-      matrix_->write_bank(authorization, now, table_->banks[generation % 2]);
-      publish_generation(addresses.get_labels());
-    }
-  }
+  // The pages of the previous generation are free after the first attempt.
+  if (!publish_generation(addresses.get_labels(), authorization, now))
+    publish_generation(addresses.get_labels(), authorization, now);
   table_->source = describe_source(addresses, authorization);
   was_clock_valid_ = authorization.is_clock_valid(now);
   // A lease may be extended only once the state that it covers is in force.
@@ -93,8 +85,10 @@ void KernelTable::publish_rules(const AddressTable& addresses, bool has_new_addr
   store_word(table_->process_deadline_ns, to_nanoseconds(now.boot + kLeaseDuration));
 }
 
-bool KernelTable::publish_generation(const RangeTable& labels) {
+bool KernelTable::publish_generation(const RangeTable& labels, const Authorization& authorization,
+                                     Instant now) {
   generation_ = load_word(table_->generation) + 1;
+  matrix_->write_bank(authorization, now, table_->banks[generation_ % 2]);
   bool is_complete = ipv4_writer_.write_map(labels.get_ipv4_labels(), generation_, table_->ipv4);
   is_complete &= ipv6_writer_.write_map(labels.get_ipv6_labels(), generation_, table_->ipv6);
   is_complete &=
@@ -116,7 +110,8 @@ bool KernelTable::poll(const Authorization& authorization, bool are_siblings_rea
 std::array<std::uint64_t, kDropLabels.size()> KernelTable::read_drop_counts() const {
   std::array<std::uint64_t, kDropLabels.size()> counts{};
   for (std::size_t reason = 0; reason < counts.size(); ++reason) {
-    for (auto& cpu_counts : table_->drop_counts) counts[reason] += load_word(cpu_counts[reason]);
+    for (auto& cpu_counts : table_->drop_counts)
+      counts[reason] += load_word(cpu_counts[reason].packet_count);
     counts[reason] -= initial_drop_counts_[reason];
   }
   return counts;

@@ -22,6 +22,7 @@ class KernelTable {
   /// `are_siblings_ready`, a link to a sibling admits enforced sources until the next call.
   [[nodiscard]] bool poll(const Authorization& authorization, bool are_siblings_ready, Instant now);
 
+  [[nodiscard]] bpf::SharedTable& get_shared_table() const { return *table_; }
   /// Returns, by reason, the packets that the kernel has dropped since the construction.
   [[nodiscard]] std::array<std::uint64_t, kDropLabels.size()> read_drop_counts() const;
 
@@ -30,9 +31,10 @@ class KernelTable {
   [[nodiscard]] bool keeps_inherited_table(const AddressTable& addresses,
                                            const Authorization& authorization, Instant now);
   /// Makes the inactive bank the current one. Returns false if some pages did not fit.
-  bool publish_generation(const RangeTable& labels);
+  bool publish_generation(const RangeTable& labels, const Authorization& authorization,
+                          Instant now);
 
-  MappedValue<bpf::SharedTable> table_;
+  std::shared_ptr<bpf::SharedTable> table_;
   std::array<std::uint64_t, kDropLabels.size()> initial_drop_counts_{};
   /// The end of the previous process's lease. It covers every later state of the same alliance.
   BootTime inherited_deadline_;

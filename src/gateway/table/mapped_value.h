@@ -8,21 +8,13 @@
 
 namespace zanmere::gateway {
 
-template <typename Value>
-struct Unmapper {
-  void operator()(Value* value) const { munmap(value, sizeof(Value)); }
-};
-
-template <typename Value>
-using MappedValue = std::unique_ptr<Value, Unmapper<Value>>;
-
 /// Maps the only value of a BPF array, which needs no privilege. Throws `std::system_error`.
 template <typename Value>
-[[nodiscard]] MappedValue<Value> map_value(int map_descriptor) {
+[[nodiscard]] std::shared_ptr<Value> map_value(int map_descriptor) {
   void* memory =
       mmap(nullptr, sizeof(Value), PROT_READ | PROT_WRITE, MAP_SHARED, map_descriptor, 0);
   check_system_call(memory == MAP_FAILED ? -1 : 0, "cannot map a BPF array");
-  return MappedValue<Value>(static_cast<Value*>(memory));
+  return {static_cast<Value*>(memory), [](Value* value) { munmap(value, sizeof(Value)); }};
 }
 
 }  // namespace zanmere::gateway

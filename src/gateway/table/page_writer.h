@@ -26,7 +26,7 @@ class PageWriter {
     const auto add_page = [&](std::size_t index) -> std::uint16_t {
       while (free_index < Map::kPageCount && is_used[free_index]) ++free_index;
       if (free_index == Map::kPageCount) return 0;
-      write_page(labels.list_intervals(index), map.pages[free_index]);
+      write_page(labels.list_intervals(index), map, free_index);
       return free_index++;
     };
 
@@ -63,16 +63,18 @@ class PageWriter {
     }
   }
 
-  static void write_page(std::span<const typename IntervalMap<Value>::Interval> intervals,
-                         typename Map::Page& page) {
+  static void write_page(std::span<const typename IntervalMap<Value>::Interval> intervals, Map& map,
+                         std::size_t page_index) {
     static_assert(IntervalMap<Value>::kPageCapacity <= Map::kLeafCount * Map::kLeafCapacity);
-    std::memset(&page, 0xff, sizeof page);
+    auto& keys = map.leaf_keys[page_index];
+    std::memset(keys, 0xff, sizeof keys);
+    std::memset(map.leaves[page_index], 0xff, sizeof map.leaves[page_index]);
     for (std::size_t index = 0; index < intervals.size(); ++index) {
       const std::size_t leaf_index = index / Map::kLeafCapacity;
       const std::size_t offset = index % Map::kLeafCapacity;
-      auto& leaf = page.leaves[leaf_index];
-      page.keys[leaf_index] = make_key(intervals[index].last);
-      if (offset < std::size(leaf.keys)) leaf.keys[offset] = page.keys[leaf_index];
+      auto& leaf = map.leaves[page_index][leaf_index];
+      keys[leaf_index] = make_key(intervals[index].last);
+      if (offset < std::size(leaf.keys)) leaf.keys[offset] = keys[leaf_index];
       leaf.labels[offset] = intervals[index].label;
     }
   }

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "net/range_set.h"
 #include "platform/node_endpoints.h"
 
 namespace zanmere::gateway {
@@ -16,17 +17,24 @@ Address make_process_address() {
   return {Family::kIpv6, parse_address("2001:db8::").value + static_cast<Uint128>(getpid())};
 }
 
+/// Omits those of other processes on the host.
+NodeEndpoints list_endpoints(const RangeSet& ranges, const std::set<uid_t>& user_ids) {
+  NodeEndpoints result = list_node_endpoints(user_ids);
+  for (auto* endpoints : {&result.tcp, &result.udp})
+    std::erase_if(*endpoints, [&](const auto& other) { return !ranges.contains(other.address); });
+  return result;
+}
+
 TEST(NodeEndpoints, AnnouncementInARangeLastsWhileItIsOpen) {
   const Endpoint endpoint{make_process_address(), 7100};
   const RangeSet ranges(make_prefix(endpoint.address, 128));
   {
     const FileDescriptor announcement = announce_udp_endpoint(endpoint);
     // Another process can close a socket during the first listing.
-    for (int count = 0; count < 10; ++count)
-      std::ignore = list_node_endpoints({}, ranges, {getuid()});
-    EXPECT_EQ(list_node_endpoints({}, ranges, {getuid()}).udp, std::set{endpoint});
+    for (int count = 0; count < 10; ++count) std::ignore = list_endpoints(ranges, {getuid()});
+    EXPECT_EQ(list_endpoints(ranges, {getuid()}).udp, std::set{endpoint});
   }
-  EXPECT_TRUE(list_node_endpoints({}, ranges, {getuid()}).udp.empty());
+  EXPECT_TRUE(list_endpoints(ranges, {getuid()}).udp.empty());
 }
 
 TEST(NodeEndpoints, ClosingOtherSocketsHidesNoAnnouncement) {
@@ -36,9 +44,7 @@ TEST(NodeEndpoints, ClosingOtherSocketsHidesNoAnnouncement) {
   std::vector<FileDescriptor> announcements;
   for (std::uint16_t port = 1; port <= kEndpointCount; ++port)
     announcements.push_back(announce_tcp_endpoint({address, port}));
-  const auto count_endpoints = [&] {
-    return list_node_endpoints({}, ranges, {getuid()}).tcp.size();
-  };
+  const auto count_endpoints = [&] { return list_endpoints(ranges, {getuid()}).tcp.size(); };
   // Other processes can close sockets during the first listings.
   for (int count = 0; count < 10; ++count) count_endpoints();
 
@@ -62,9 +68,9 @@ TEST(NodeEndpoints, OccupiedNameDoesNotPreventAnAnnouncement) {
   std::optional first_announcement = announce_udp_endpoint(endpoint);
   const FileDescriptor announcement = announce_udp_endpoint(endpoint);
   first_announcement.reset();
-  for (int count = 0; count < 10; ++count) std::ignore = list_node_endpoints({}, ranges, {});
+  for (int count = 0; count < 10; ++count) std::ignore = list_endpoints(ranges, {});
 
-  EXPECT_EQ(list_node_endpoints({}, ranges, {getuid()}).udp, std::set{endpoint});
+  EXPECT_EQ(list_endpoints(ranges, {getuid()}).udp, std::set{endpoint});
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "gateway/data_path.h"
 #include "unit/gateway/kernel_fixture.h"
 
 namespace zanmere::gateway {
@@ -133,6 +134,22 @@ struct DifferentialTest : KernelFixture {
            << ", rules=" << text;
   }
 
+  /// The destination is a loopback address of the host. The kernel may refuse more than `rules`
+  /// unless the packet is plain, because it knows the host's sockets and links.
+  void check_host_input(const Bytes& packet, const Rules& rules) {
+    const bpf::AddressKey key = to_address_key(parse_packet_fields(packet).destination.address);
+    programs->set_entries("host_addresses", {{encode_entry(key), encode_entry(bpf::kLocal)}});
+    for (const LinkRole role : {kUpstream, kInterior, kUnlisted}) {
+      const Verdict verdict =
+          rules.classify_host_input(packet, table->find_labels(packet), role == kInterior);
+      const std::string outcome = run_ingress(packet, role);
+      if (outcome == "pass" || (is_plain && role == kUpstream))
+        check_outcome(role == kInterior ? "interior input" : "host input", packet, outcome,
+                      verdict);
+    }
+    programs->set_entries("host_addresses", {});
+  }
+
   /// `routed` has every address as a customer's that is not the member's own.
   void check_packet(const Bytes& packet, const Rules& rules, const AddressTable& routed) {
     const PacketLabels labels = table->find_labels(packet);
@@ -147,6 +164,7 @@ struct DifferentialTest : KernelFixture {
     if (run_program("zanmere_egress", packet, kUpstream) == "pass" && is_plain && !is_abandoned) {
       EXPECT_NE(rules.classify_host_output(packet, labels).action, Action::kTag);
     }
+    check_host_input(packet, rules);
 
     // The host's routes can only admit what an entry of `customer_prefixes` would.
     const Rules routed_rules(routed, authorization, now);

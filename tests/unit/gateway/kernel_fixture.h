@@ -25,10 +25,8 @@ struct KernelFixture : RulesFixture {
     authorization = {now.boot + 1h, now.get_wall_offset()};
     programs.emplace();
     restart_router();
-    shared = map_value<bpf::SharedTable>(programs->get_map("shared_table"));
-    const bpf::HostSettings settings{.router_mark = 0x4321};
-    const std::uint32_t zero = 0;
-    bpf_map_update_elem(programs->get_map("host_settings"), &zero, &settings, BPF_ANY);
+    shared = &programs->get_table();
+    programs->get_state().settings.router_mark = 0x4321;
     // The kernel would otherwise redirect its first drops as samples.
     set_used_budget(0, UINT32_MAX);
   }
@@ -95,7 +93,7 @@ struct KernelFixture : RulesFixture {
 
   std::optional<Programs> programs;
   std::optional<KernelTable> kernel_table;
-  MappedValue<bpf::SharedTable> shared;
+  bpf::SharedTable* shared = nullptr;
   std::array<std::uint64_t, kDropLabels.size()> drop_counts{};
   std::uint32_t output_mark = 0;
 };
