@@ -57,6 +57,10 @@ a worker hands no stranger's datagram to one whose ring is full.
 
 Packets for the router's host have a token bucket of their own. A flood of them would otherwise bypass the filter, and each costs a write to the TAP device.
 
+With flow rules, each poll of the default queue yielded a batch of four frames. The worker prefetches one batch ahead, so every data batch was prefetched
+during almost no work. While other input waits, the flooded queue is now polled once in eight calls. One worker that was offered 2.2 Mpps beside
+8 Mpps then delivered 2.05 Mpps (1.58 to 2.17) instead of 1.27 (1.13 to 1.98), in nine alternating trials of 1 s on a busy machine.
+
 At a member, bare packets are never filtered, because a flood of them cannot be told from native traffic. With flow rules, they share the
 worker equally with the tagged datagrams. Without, a flood of bare packets still takes the place of genuine datagrams, and only the cheaper drops help.
 

@@ -15,6 +15,9 @@ constexpr std::size_t kMaxFilteredFrameCount = 2048;
 /// batch.
 constexpr std::size_t kUrgentTokenCountPerCall = kBatchSize / 8;
 constexpr std::size_t kStrangerTokenCountPerCall = kBatchSize / 16;
+/// While other input waits, a flooded queue beside priority queues is polled once in this many
+/// calls.
+constexpr std::size_t kDeferredPollCount = 8;
 constexpr std::size_t kPrefetchDistance = 32;
 
 bool try_take_token(std::size_t& token_count) {
@@ -46,6 +49,16 @@ std::size_t ReceiveQueue::receive_frames(std::size_t output_count, bool has_othe
   for (std::size_t* token_count : {&stranger_token_count_, &host_token_count_})
     *token_count = std::min(*token_count + kStrangerTokenCountPerCall, kMaxTokenCount);
   discarded_count_ = 0;
+  // With flow rules, a filtered poll yields only a few frames. Their batch gives the worker no time
+  // to prefetch the next one, so it must not precede every batch of another queue.
+  const bool is_deferrable = has_other_input && stranger_token_count_ < kMaxTokenCount &&
+                             get_size() == 0 && interface_.device.separates_acknowledgements();
+  if (is_deferrable && ++deferred_poll_count_ % kDeferredPollCount != 0) return 0;
+  // Native traffic shares the queue at a member, so the one poll makes up for the omitted ones.
+  const std::size_t max_filtered_count = !has_other_input ? kMaxFilteredFrameCount
+                                         : is_deferrable && interface_.opposite != nullptr
+                                             ? kDeferredPollCount * kRequestSize
+                                             : 0;
   if (get_size() < kLookaheadCount) {
     std::size_t count = fetch_frames(kRequestSize);
     if (get_size() == 0 && count == 0) {
@@ -55,8 +68,7 @@ std::size_t ReceiveQueue::receive_frames(std::size_t output_count, bool has_othe
     if (count < kRequestSize) return discarded_count_;
     busy_frame_count_ += kRequestSize;
     // The filter goes on until it has found enough frames for the worker.
-    while (discarded_count_ != 0 && !has_other_input && get_size() < kLookaheadCount &&
-           count < kMaxFilteredFrameCount) {
+    while (discarded_count_ != 0 && get_size() < kLookaheadCount && count < max_filtered_count) {
       if (fetch_frames(kBurstSize) < kBurstSize) return discarded_count_;
       count += kBurstSize;
     }

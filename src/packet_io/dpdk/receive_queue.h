@@ -69,6 +69,7 @@ class ReceiveQueue : public InputBacklog {
   std::size_t busy_frame_count_ = 0;
   /// The same since the device has last failed to fill a request.
   std::size_t filled_frame_count_ = 0;
+  std::size_t deferred_poll_count_ = 0;
   /// The frames that the current call of `receive_frames` has freed.
   std::size_t discarded_count_ = 0;
   /// The `output_count` of the latest call that has discarded excess data.
