@@ -19,6 +19,9 @@ TRIAL_OVERHEAD_S = 8
 MAX_SHORT_TRIAL_COUNT = 6
 # A full trial that fails is repeated at this fraction of its rate.
 RATE_REDUCTION = 0.8
+# Half of the default of `lab load`, whose threads fall behind beside busy routers.
+RATE_PER_THREAD_PPS = 750_000
+MAX_THREAD_COUNT = 64
 MAX_LOSS_RATIO = 1e-4
 WRONG_DELIVERY_FIELDS = "spoofed_count", "corrupt_count", "misdelivered_count", "duplicate_count"
 
@@ -37,6 +40,11 @@ class Trial:
     def has_passed(self) -> bool:
         return self.report["loss_ratio"] < MAX_LOSS_RATIO and not self.report["bottleneck"]
 
+    def is_limited_by_load(self) -> bool:
+        """A slow generator only lowers the rate, so it does not explain a loss."""
+        return bool(self.report["bottleneck"] == "sink"
+                    or self.report["loss_ratio"] < MAX_LOSS_RATIO)
+
 
 # Takes a rate in packets per second, and a duration in seconds.
 TrialRunner = Callable[[int, int], Trial]
@@ -50,7 +58,8 @@ def read_steal_s() -> float:
 def offer_load(lab: Lab, rate: int, options: list[object]) -> Iterator[Trial]:
     """Yields a trial that is complete on exit. Raises `CommandError` for a wrong delivery."""
     trial = Trial(rate)
-    with lab.generate_load("--rate", rate, *options) as trial.report:
+    thread_count = min(1 + rate // RATE_PER_THREAD_PPS, MAX_THREAD_COUNT)
+    with lab.generate_load("--rate", rate, "--threads", thread_count, *options) as trial.report:
         start_time, initial_steal_s = time.monotonic(), read_steal_s()
         yield trial
         trial.steal_ratio = (read_steal_s() - initial_steal_s) / (time.monotonic() - start_time)
@@ -91,7 +100,7 @@ def find_lossless_rate(name: str, run_trial: TrialRunner, initial_rate: int,
            // (FULL_DURATION_S + TRIAL_OVERHEAD_S)) > 0:
         trial = report_trial(rate, FULL_DURATION_S)
         if trial.has_passed():
-            return trial, not failed_trials or bool(failed_trials[-1].report["bottleneck"])
+            return trial, not failed_trials or failed_trials[-1].is_limited_by_load()
         # A low result is more useful than none, so the last trial gets a wider margin.
         rate = round(rate * RATE_REDUCTION ** (3 if remaining_count == 2 else 1))
     raise TimeoutError(f"no {name} trial of {FULL_DURATION_S} s has passed; lower --rate")
