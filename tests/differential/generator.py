@@ -106,13 +106,22 @@ class InputGenerator:
     def _draw_datagrams(self, fault_ratio, now_ns, earlier_inputs):
         if earlier_inputs and self._draw_boolean(fault_ratio / 4):
             original = self._random.choice(earlier_inputs)
-            return [original] * (original.data[0] != protocol.FRAGMENT)
+            is_split = (original.data[0] == protocol.FRAGMENT
+                        or payloads.starts_with_part(original.data[protocol.PAYLOAD]))
+            return [original] * (not is_split)
         peer, lane = self._random.choice(self._peers), self._random.choice(LANES)
         outer_class = traffic_class = self._draw_traffic_class()
-        fragment_count = self._random.choice([1] * 30 + [2, 3])
+        fragment_count = self._random.choice([1] * 30 + [2, 3, 3])
         header = self._draw_header(peer, lane, now_ns, fragment_count)
         if fragment_count > 1:
             record = self._draw_record(peer, header, lane, fault_ratio, MTU, traffic_class)
+            if fragment_count == 3 and self._draw_boolean(0.5):
+                first_size = self._random.randint(max(len(record) - 1000, 1),
+                                                  min(len(record) - 1, 1000))
+                parts = payloads.split_record_at(record, first_size, header.sequence + 2)
+                return [Input(OUTSIDE, peer.seal_datagram(
+                    header._replace(sequence=header.sequence + index), part), traffic_class)
+                    for index, part in enumerate(self._random.sample(parts, 2))]
             return [Input(OUTSIDE, peer.seal_datagram(header._replace(
                 version_and_type=protocol.FRAGMENT, sequence=header.sequence + index), part),
                 traffic_class)

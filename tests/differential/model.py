@@ -102,12 +102,20 @@ class RouterModel:
             is_probe = item.data[0] == protocol.PROBE
             return None if is_probe and reason not in ("malformed", "tag_mismatch") else reason
         header = protocol.parse_header(item.data)
-        peer = self._peers[header.is_for_edge, header.sender]
-        sequence, payload = header.sequence, item.data[protocol.PAYLOAD]
+        payload = item.data[protocol.PAYLOAD]
+        records = [(header.sequence, payload)]
         if header.version_and_type == protocol.FRAGMENT:
-            sequence, payload = self._reassembler.add_fragment(header, payload)
-            if payload is None:
-                return None
+            records = [self._reassembler.add_fragment(header, payload)]
+        elif header.version_and_type == protocol.DATA:
+            records = self._reassembler.add_parts(header, payload)
+        for sequence, record in records:
+            if record is not None and (
+                    reason := self._process_payload(item, header, sequence, record, now_ns)):
+                return reason
+        return None
+
+    def _process_payload(self, item, header, sequence, payload, now_ns):
+        peer = self._peers[header.is_for_edge, header.sender]
         packets = [] if header.version_and_type == protocol.PROBE else payloads.parse_data(payload)
         if packets is None:
             return "malformed"

@@ -10,7 +10,7 @@ ACKNOWLEDGEMENT = struct.Struct("!BBBBIQQ10x")
 ACKNOWLEDGEMENT_RECORD_TYPE = 1
 OPTIONAL_RECORD_TYPES = range(0x02, 0x40)
 FRAGMENT_HEADER = struct.Struct("!HBB")
-PART_HEADER = struct.Struct("!xBHHHI")
+PART_HEADER = struct.Struct("!BBHHHI")
 PART_RECORD_TYPE = 0x41
 MAX_WORKER_COUNT = 64
 # The time slot, the lane and the counter of a stamp.
@@ -96,6 +96,17 @@ def split_record(record, count):
             for index in range(count)]
 
 
+def split_record_at(record, first_size, sequence):
+    """Returns the two part records of a stamp and its packet."""
+    sizes = len(record), first_size, len(record) - first_size
+    return [PART_HEADER.pack(PART_RECORD_TYPE, index, *sizes, sequence) + part
+            for index, part in enumerate([record[:first_size], record[first_size:]])]
+
+
+def starts_with_part(payload):
+    return payload[:1] == bytes([PART_RECORD_TYPE])
+
+
 class Reassembler:
     def __init__(self):
         self._parts = {}
@@ -103,8 +114,9 @@ class Reassembler:
     def add_parts(self, header, payload):
         """Returns the sequence number and payload of each completed packet, and of the rest."""
         results = []
-        while payload and payload[0] == PART_RECORD_TYPE:
-            index, total_size, first_size, later_size, sequence = PART_HEADER.unpack_from(payload)
+        while starts_with_part(payload):
+            _, index, total_size, first_size, later_size, sequence = (
+                PART_HEADER.unpack_from(payload))
             size = (min(later_size, total_size - first_size - (index - 1) * later_size) if index
                     else first_size)
             key = header.sender, header.stream, sequence

@@ -7,6 +7,7 @@ import time
 
 from differential import payloads
 from support import protocol
+from support.waiting import wait_until
 
 
 class ReceivingPeer:
@@ -60,13 +61,15 @@ class ReceivingPeer:
         if header.version_and_type != protocol.ACKNOWLEDGEMENT or not payload:
             self._pending_headers[header.stream] = header
         if header.version_and_type == protocol.ACKNOWLEDGEMENT and payload:
-            assert protocol.build_nonce_record(self._router.read_nonce()) in payload
+            # A new process can send its nonce before it has stored it.
+            wait_until(lambda: protocol.build_nonce_record(self._router.read_nonce()) in payload,
+                       "the nonce file to hold the nonce of the acknowledgement")
         if not has_packets:
             return []
         results = [payloads.parse_data(record) for _, record in records]
         assert None not in results, f"payload={payload.hex()} is malformed"
         packets = [packet for result in results for packet in result]
-        assert packets or payload[0] == payloads.PART_RECORD_TYPE, f"{payload=} has no packets"
+        assert packets or payloads.starts_with_part(payload), f"{payload=} has no packets"
         assert {payloads.get_traffic_class(packet) for _, packet in packets} <= {traffic_class}
         return packets
 
