@@ -17,22 +17,23 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
 [[gnu::flatten]] void DatagramDecoder::decode_frames(const BatchContext& context,
                                                      const FrameBatch& batch,
                                                      std::span<const Frame> frames,
-                                                     PacketGroup& packets) {
+                                                     GroupLines& lines, PacketGroup& packets) {
   packets.reserve_packets(frames.size());
   if (batch.origin != Origin::kOutside) {
     return context.run_stage(
         frames, [&](const Frame& frame) { accept_bare_frame(context, batch, frame, packets); });
   }
   streams_.prepare_records(context.table, context.now.wall, context.header_checker.get_nonce());
+  // A header spans two lines.
+  for (const Frame& frame : frames) {
+    __builtin_prefetch(frame.data);
+    __builtin_prefetch(frame.data + kTagHeaderSize);
+  }
   std::size_t count = check_headers(context, batch, frames, packets);
   replay_score_ -= std::min<std::size_t>(replay_score_, count);
   if (replay_score_ >= kMinReplayScore) [[unlikely]]
     count = remove_replays(context, count);
-  // A border has a second MAC in which to prefetch. Doing so here too would concentrate all
-  // accesses to memory in the first part of the pipeline.
-  PrefetchCursor empty_cursor;
-  PrefetchCursor& cursor = context.table.is_border() ? empty_cursor : context.prefetch_cursor;
-  cursor = compute_tags({jobs_.data(), count}, cursor);
+  compute_tags({jobs_.data(), count}, lines.start_current_group(frames));
   accept_datagrams(context, {claims_.data(), count}, packets);
 }
 

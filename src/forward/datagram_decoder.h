@@ -1,5 +1,6 @@
 #pragma once
 
+#include "forward/group_lines.h"
 #include "forward/packet_group.h"
 #include "forward/signal_port.h"
 #include "forward/stream_index.h"
@@ -27,7 +28,7 @@ class DatagramDecoder {
   /// Adds the packets of `frames` to `packets`. They are at most `kFrameGroupSize` frames of
   /// `batch`.
   void decode_frames(const BatchContext& context, const FrameBatch& batch,
-                     std::span<const Frame> frames, PacketGroup& packets);
+                     std::span<const Frame> frames, GroupLines& lines, PacketGroup& packets);
 
   [[nodiscard]] SignalPort& get_signal_port() noexcept { return signal_port_; }
 

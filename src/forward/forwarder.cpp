@@ -51,7 +51,7 @@ void Forwarder::forward_batch(const ForwardingSnapshot& snapshot, Instant now,
     rest = rest.subspan(group.size());
     rest.empty() ? start_prefetch(context, batch.next_origin, batch.next_frames)
                  : start_prefetch(context, batch.origin, rest);
-    decoder_.decode_frames(context, batch, group, packets_);
+    decoder_.decode_frames(context, batch, group, group_lines_, packets_);
     route_packets(context, batch.origin);
   }
   send_batch(context);
@@ -119,9 +119,8 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
   // Only a MAC reads more than the headers.
   const bool needs_payloads =
       origin == Origin::kOutside || (origin == Origin::kInside && tags_inside_packets_);
-  const std::size_t count = needs_payloads ? std::min(frames.size(), kFrameGroupSize) : 0;
-  context.prefetch_cursor = prefetch_list_.assign_buffers(
-      frames.first(count), [](const Frame& frame) { return frame.get_bytes(); });
+  context.prefetch_cursor = group_lines_.list_next_group(
+      frames.first(needs_payloads ? std::min(frames.size(), kFrameGroupSize) : 0));
 }
 
 [[gnu::flatten, gnu::noinline]] void Forwarder::route_packets(const BatchContext& context,

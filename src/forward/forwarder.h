@@ -97,7 +97,7 @@ class Forwarder {
   /// The input of the stages after `classify_packet`. The second has indexes in `packets_`.
   BatchArray<Departure> packets_to_dispatch_;
   BatchArray<std::uint32_t> packets_to_deliver_;
-  PrefetchList<kFrameGroupSize> prefetch_list_;
+  GroupLines group_lines_;
   /// So much of the last group from the inside needed a tag that a prefetch of whole frames is
   /// cheaper than the misses.
   bool tags_inside_packets_ = true;
