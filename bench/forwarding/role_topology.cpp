@@ -35,7 +35,7 @@ class TopologyBuilder {
     AllianceState state = make_alliance();
     register_tested_routers(state, add_participant(state, ParticipantKind::kMember, own.owned));
     complete_alliance(Side::kUpper, std::move(state), router_counts, !is_ingress);
-    if (parameters_.is_native) add_neighbor(last_partition, false);
+    if (parameters_.is_native) add_neighbor(last_partition, !is_ingress);
     return topology_;
   }
 
@@ -154,13 +154,14 @@ RoleTopology make_role_topology(Role role, const RoleParameters& parameters,
                                : builder.build_member(role == Role::kIngress);
 }
 
-std::vector<TrafficFlow> generate_role_flows(const RoleTopology& topology, std::size_t flow_count,
-                                             std::uint64_t random_seed) {
+std::vector<TrafficFlow> generate_role_flows(const RoleTopology& topology, bool is_native,
+                                             std::size_t flow_count, std::uint64_t random_seed) {
   std::vector<TrafficNetwork> networks;
   networks.reserve(topology.neighbors.size());
   for (const NeighborNetwork& neighbor : topology.neighbors) {
+    const bool is_own_network = &neighbor == &topology.neighbors.front() && !neighbor.is_peer();
     const bool has_traffic =
-        !neighbor.owned.empty() && !(topology.parameters.is_native && neighbor.is_peer());
+        !neighbor.owned.empty() && (is_own_network || neighbor.is_peer() != is_native);
     networks.push_back(
         {neighbor.owned, has_traffic && neighbor.is_source, has_traffic && !neighbor.is_source});
   }

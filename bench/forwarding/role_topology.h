@@ -32,7 +32,7 @@ struct RoleParameters {
   /// The card gives each datagram of a peer to its worker, as one with the router's flow rules
   /// does.
   bool has_steering = true;
-  /// For the ingress role: the last neighbor is the only destination, and no member.
+  /// For a member router: the last neighbor is no member, and is the other end of all flows.
   bool is_native = false;
 };
 
@@ -76,8 +76,9 @@ struct RoleTopology {
                                               const AddressPlan& plan);
 
 /// Returns flows through the tested routers. Their network indexes are those of the neighbors.
+/// With `is_native` their other end is the neighbor that is no member, and otherwise a peer.
 [[nodiscard]] std::vector<TrafficFlow> generate_role_flows(const RoleTopology& topology,
-                                                           std::size_t flow_count,
+                                                           bool is_native, std::size_t flow_count,
                                                            std::uint64_t random_seed);
 
 }  // namespace zanmere

@@ -125,6 +125,13 @@ std::vector<Workload> list_workloads() {
   }
   add_wire_workload("wire-native").parameters.is_native = true;
   workloads.back().roles = {Role::kIngress};
+  Workload& flooded = add_wire_workload("wire-native-flood");
+  flooded.parameters.is_native = true;
+  flooded.roles = {Role::kEgress};
+  flooded.load.flood_pps = 20'000'000;
+  flooded.load.is_flood_off_path = true;
+  flooded.load.has_bare_flood = false;
+  flooded.fixed_rate_pps = 2'000'000;
   workloads.push_back({.name = "imix"});
   for (const std::size_t worker_count : {1, 8}) {
     workloads.push_back({.name = "plain",

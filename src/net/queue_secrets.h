@@ -18,8 +18,14 @@ enum class QueueClass : std::uint8_t {
   kDefault,          ///< Every frame that belongs to no other class.
   kAcknowledgement,  ///< Acknowledgements and polls with the secret.
   kData,             ///< All other tagged datagrams with the secret.
+  kStranger,         ///< The other datagrams for the router. Only worker 0 has this queue.
 };
-constexpr std::size_t kQueueClassCount = 3;
+constexpr std::size_t kQueueClassCount = 4;
+
+/// Returns the number of receive queues of a card that has all classes.
+[[nodiscard]] constexpr std::size_t count_class_queues(std::size_t worker_count) noexcept {
+  return (kQueueClassCount - 1) * worker_count + 1;
+}
 
 /// The two values that a router accepts at one time: those of two consecutive epochs.
 struct QueueSecrets {

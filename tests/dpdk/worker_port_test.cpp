@@ -48,6 +48,8 @@ struct CardModel {
   std::map<std::uint16_t, std::uint16_t> rule_queue_indexes;
   /// By the type and the queue byte of a datagram, and its queue secret.
   std::map<std::array<std::uint16_t, 2>, std::uint16_t> secret_rules;
+  /// Of the rule with the lower priority.
+  std::optional<std::uint16_t> stranger_queue_index;
   /// The card refuses further rules for secrets.
   bool is_rule_table_full = false;
 } card;
@@ -131,9 +133,10 @@ class WorkerPortTest : public testing::Test {
     const auto rule = card.secret_rules.find(
         {static_cast<std::uint16_t>(static_cast<int>(header.type) << 8 | header.queue_index),
          static_cast<std::uint16_t>(header.timestamp_ns)});
-    const std::size_t class_index =
-        rule == card.secret_rules.end() ? 0 : rule->second / kWorkerCount;
-    Bytes& frame = card.inputs[class_index].emplace_back(kPayloadOffset + sizeof header);
+    const std::size_t queue_index =
+        rule == card.secret_rules.end() ? card.stranger_queue_index.value_or(0) : rule->second;
+    Bytes& frame =
+        card.inputs[queue_index / kWorkerCount].emplace_back(kPayloadOffset + sizeof header);
     const OutgoingDatagram datagram{
         .destination = &kOutside, .data = &frame[kPayloadOffset], .size = sizeof header};
     std::memcpy(datagram.data, &header, sizeof header);
@@ -161,7 +164,7 @@ class WorkerPortTest : public testing::Test {
     PacketPort& port = *ports[worker_index];
     Sequences sequences;
     for (bool is_busy = true; is_busy; port.wait(now, now)) {
-      is_busy = worker_index == 0 && !card.input.empty();
+      is_busy = worker_index == 0 && !std::ranges::all_of(card.inputs, &std::deque<Bytes>::empty);
       for (FrameBatch batch; batch = port.receive_batch(), !batch.frames.empty(); is_busy = true) {
         may_lose_acknowledgements |= batch.may_lose_acknowledgements;
         if (batch.origin != Origin::kOutside) continue;
@@ -347,6 +350,18 @@ TEST_F(WorkerPortTest, RulesFollowTheSecretsAndSelectTheWorkerAndTheClass) {
   EXPECT_EQ(card.secret_rules.at({0x20'03, kSecrets.current}), 2 * kWorkerCount + 3);
   EXPECT_EQ(card.secret_rules.at({0x23'00, kSecrets.previous}), 2 * kWorkerCount);
   EXPECT_EQ(card.secret_rules.at({0x21'04, kSecrets.previous}), kWorkerCount + 4);
+  EXPECT_EQ(card.stranger_queue_index, 3 * kWorkerCount);
+}
+
+TEST_F(WorkerPortTest, DatagramsOfSeveralQueuesShareABatch) {
+  group->set_queue_secrets(kSecrets);
+  add_input({.type = DatagramType::kAcknowledgement, .timestamp_ns = kSecrets.current});
+  add_flooded_input(3 * kBatchSize - 1, 0);
+
+  for (int index = 0; index < 3; ++index)
+    EXPECT_EQ(ports[0]->receive_batch().frames.size(), kBatchSize);
+
+  run_worker(0);
 }
 
 TEST_F(WorkerPortTest, DatagramsWithTheSecretOvertakeAFloodWhichStillGetsAShare) {
@@ -393,6 +408,17 @@ TEST_F(WorkerPortTest, WorkerFiltersAFloodItselfOnceTheCardRefusesARule) {
   EXPECT_GT(flood_count, 500);
   EXPECT_LT(flood_count, 2500);
   EXPECT_EQ(sequences, list_sequences(0, 5000));
+}
+
+TEST_F(WorkerPortTest, WorkerKeepsAFloodedQueueEmpty) {
+  group->set_queue_secrets(kSecrets);
+  add_flooded_input(2000, 5);
+
+  std::size_t received_count = 0;
+  while (!card.input.empty()) received_count += ports[0]->receive_batch().frames.size();
+
+  EXPECT_LT(received_count, 1500);
+  run_worker(0);
 }
 
 TEST_F(WorkerPortTest, FloodForAnotherPortOfTheRouterIsFilteredToo) {
@@ -453,6 +479,7 @@ int rte_flow_validate(uint16_t, const rte_flow_attr*, const rte_flow_item*, cons
 int rte_flow_flush(uint16_t, rte_flow_error*) {
   zanmere::card.rule_queue_indexes.clear();
   zanmere::card.secret_rules.clear();
+  zanmere::card.stranger_queue_index.reset();
   return 0;
 }
 
@@ -463,7 +490,7 @@ int rte_flow_destroy(uint16_t, rte_flow* flow, rte_flow_error*) {
 }
 // NOLINTEND(readability-named-parameter)
 
-rte_flow* rte_flow_create(uint16_t /*port_id*/, const rte_flow_attr* /*attr*/,
+rte_flow* rte_flow_create(uint16_t /*port_id*/, const rte_flow_attr* attr,
                           const rte_flow_item* pattern, const rte_flow_action* actions,
                           rte_flow_error* /*error*/) {
   using namespace zanmere;
@@ -482,6 +509,10 @@ rte_flow* rte_flow_create(uint16_t /*port_id*/, const rte_flow_attr* /*attr*/,
                          boost::endian::load_big_u16(second.pattern)};
     return reinterpret_cast<rte_flow*>(&*card.secret_rules.emplace(key, queue_index).first);
   }
-  card.rule_queue_indexes[rte_be_to_cpu_16(udp.src_port)] = queue_index;
+  if (attr->priority > 0) {
+    card.stranger_queue_index = queue_index;
+  } else {
+    card.rule_queue_indexes[rte_be_to_cpu_16(udp.src_port)] = queue_index;
+  }
   return reinterpret_cast<rte_flow*>(&card);
 }

@@ -67,6 +67,7 @@ class Flooder final : public LoadTask {
       Bytes forged = seal_packet(*target, sealer, TestPacketKind::kSpoofed);
       forged[kTagHeaderSize - 1] ^= 1;
       datagrams_.emplace_back(destination, forged);
+      if (!context_.options.has_bare_flood) continue;
       datagrams_.emplace_back(destination,
                               Bytes(forged.begin() + kTagHeaderSize + kStampSize, forged.end()));
     }
@@ -76,7 +77,8 @@ class Flooder final : public LoadTask {
     Bytes packet(kMinTestPacketSize);
     context_.codec.write_packet({target.flow_index, next_sequence_, {}, kind}, packet);
     next_sequence_ += context_.options.flood.thread_count * context_.scenario.host_count;
-    return sealer.seal_packet(target.flow_index, read_clocks().wall, packet);
+    const auto lane = static_cast<std::uint8_t>(target.flow_index % target.lane_count);
+    return sealer.seal_packet(lane, read_clocks().wall, packet);
   }
 
   LoadContext context_;

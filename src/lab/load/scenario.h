@@ -35,6 +35,8 @@ struct LoadOptions {
   /// The flood knows the peers' identifiers, but has seen no datagram. It then has no replays, and
   /// its streams and queue secrets are random.
   bool is_flood_off_path = false;
+  /// Otherwise every packet of the flood looks like a tagged datagram.
+  bool has_bare_flood = true;
   Duration duration = std::chrono::seconds(10);
   /// After the end, the missing packets are lost once none has arrived for this long.
   Duration arrival_timeout = std::chrono::seconds(1);
@@ -101,6 +103,8 @@ struct FloodTarget {
   Link link;
   std::uint32_t flow_index = 0;
   ReceiverNonce receiver_nonce = kNoNonce;
+  /// A card's flow rules match only the lanes below the receiver's worker count.
+  std::size_t lane_count = 256;
 };
 
 struct LoadContext;

@@ -104,12 +104,15 @@ class InputBacklog : public Backlog {
 
   using Backlog::Backlog;
 
-  /// Calls `visit(buffer)` for each frame of the next batch, and removes them.
+  /// Calls `visit(buffer)` for the oldest frames, and removes them. Requires
+  /// `max_count <= kBatchSize`.
   template <typename Function>
-  [[gnu::always_inline]] void consume_batch(const Function& visit) noexcept {
+  [[gnu::always_inline]] void consume_frames(std::size_t max_count,
+                                             const Function& visit) noexcept {
     const std::span buffers = get_front(kLookaheadCount);
-    const std::size_t count = std::min(buffers.size(), kBatchSize);
-    for (std::size_t index = prefetched_count_; index < count; ++index) {
+    const std::size_t count = std::min(buffers.size(), max_count);
+    const std::size_t batch_count = std::min(buffers.size(), kBatchSize);
+    for (std::size_t index = prefetched_count_; index < batch_count; ++index) {
       rte_prefetch0(get_frame(*buffers[index]).data());
     }
     pop_buffers(count);

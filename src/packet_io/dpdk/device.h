@@ -127,7 +127,7 @@ class Device {
 
  private:
   [[nodiscard]] bool has_queue(std::size_t queue_index, QueueClass queue_class) const noexcept {
-    return queue_index < queue_count_ &&
+    return queue_index < (queue_class == QueueClass::kStranger ? 1 : queue_count_) &&
            static_cast<std::uint8_t>(queue_class) < class_count_.load(std::memory_order_relaxed);
   }
 

@@ -43,15 +43,16 @@ std::vector<std::string> list_specifications(const DeviceConfig& config) {
 
 std::size_t EthernetDevice::count_queue_buffers(const DeviceConfig& config) {
   const std::size_t queue_count = config.queue_count + list_specifications(config).size() - 1;
-  const std::size_t class_queue_size =
-      config.steered_endpoint ? config.descriptor_count + kAcknowledgementDescriptorCount : 0;
+  const std::size_t class_buffer_count =
+      config.queue_count * (config.descriptor_count + kAcknowledgementDescriptorCount) +
+      config.descriptor_count;
   // Whatever `descriptor_count` is, AF_XDP keeps this many buffers in the fill ring of each receive
   // queue, and up to as many in the completion ring of each transmit queue.
   constexpr std::size_t kAfXdpRingSize = 2048;
   const std::size_t ring_count =
       is_af_xdp_device(config.specification) ? queue_count + config.queue_count : 0;
-  return 2 * queue_count * config.descriptor_count + config.queue_count * class_queue_size +
-         ring_count * kAfXdpRingSize;
+  return 2 * queue_count * config.descriptor_count +
+         (config.steered_endpoint ? class_buffer_count : 0) + ring_count * kAfXdpRingSize;
 }
 
 EthernetDevice::EthernetDevice(const DeviceConfig& config, const BufferPool& pool)
@@ -118,15 +119,15 @@ void EthernetDevice::start_queues(const DeviceConfig& config, const BufferPool& 
     settings.rxmode.mq_mode = RTE_ETH_MQ_RX_RSS;
     settings.rx_adv_conf.rss_conf.rss_hf = hash_fields;
   }
-  check_call(rte_eth_dev_configure(port_id_, class_count_ * queue_count_, queue_count_, &settings),
-             "configure");
+  const int receive_count = class_count_ == 1 ? queue_count_ : count_class_queues(queue_count_);
+  check_call(rte_eth_dev_configure(port_id_, receive_count, queue_count_, &settings), "configure");
   std::uint16_t transmit_count = config.descriptor_count;
   receive_descriptor_counts_ = {config.descriptor_count, kAcknowledgementDescriptorCount,
-                                config.descriptor_count};
+                                config.descriptor_count, config.descriptor_count};
   for (std::uint16_t& count : receive_descriptor_counts_)
     check_call(rte_eth_dev_adjust_nb_rx_tx_desc(port_id_, &count, &transmit_count), "query");
   const int numa_node = rte_eth_dev_socket_id(port_id_);
-  for (int index = 0; index < class_count_ * queue_count_; ++index) {
+  for (int index = 0; index < receive_count; ++index) {
     check_call(
         rte_eth_rx_queue_setup(port_id_, index, receive_descriptor_counts_[index / queue_count_],
                                numa_node, nullptr, pool.get_handle()),
@@ -149,7 +150,7 @@ void EthernetDevice::start_queues(const DeviceConfig& config, const BufferPool& 
 }
 
 void EthernetDevice::add_class_queues(const DeviceConfig& config, const BufferPool& pool) {
-  if (read_information().max_rx_queues < kQueueClassCount * queue_count_ ||
+  if (read_information().max_rx_queues < count_class_queues(queue_count_) ||
       !flow_rules_->can_match_secrets() || !restrict_scaling())
     return;
   check_call(rte_eth_dev_stop(port_id_), "stop");

@@ -49,18 +49,23 @@ class Rule {
     return *this;
   }
 
+  /// Makes the rule apply only to the datagrams that no other rule matches.
+  Rule& lower_priority() {
+    attributes_.priority = 1;
+    return *this;
+  }
+
   [[nodiscard]] bool is_supported(std::uint16_t port_id) {
-    return rte_flow_validate(port_id, &kAttributes, pattern_.data(), actions_.data(), &error_) == 0;
+    return rte_flow_validate(port_id, &attributes_, pattern_.data(), actions_.data(), &error_) == 0;
   }
   /// Returns null if the device refuses the rule.
   [[nodiscard]] rte_flow* create_flow(std::uint16_t port_id) {
-    return rte_flow_create(port_id, &kAttributes, pattern_.data(), actions_.data(), &error_);
+    return rte_flow_create(port_id, &attributes_, pattern_.data(), actions_.data(), &error_);
   }
 
  private:
   using Word = std::array<std::uint8_t, 2>;
 
-  static constexpr rte_flow_attr kAttributes{.ingress = 1};
   static constexpr Word kWordMask{UINT8_MAX, UINT8_MAX};
   static constexpr rte_flow_item_raw kRawMask{.relative = 1,
                                               .search = 1,
@@ -70,6 +75,7 @@ class Rule {
                                               .length = UINT16_MAX,
                                               .pattern = kWordMask.data()};
 
+  rte_flow_attr attributes_{.ingress = 1};
   // Each of these three arrays has the value and the mask.
   std::array<rte_flow_item_ipv4, 2> ipv4_{};
   std::array<rte_flow_item_ipv6, 2> ipv6_{};
@@ -120,7 +126,11 @@ bool FlowRules::install_secret_rules(QueueSecrets secrets) {
     rte_flow_flush(port_id_, &error);
     install_source_port_rules();
   } else if (is_first_call) {
-    log_info(fmt::format("DPDK device {} selects queues by the queue secret", device_name_));
+    const std::size_t queue_index = static_cast<std::size_t>(QueueClass::kStranger) * worker_count_;
+    const bool has_stranger_queue =
+        Rule(outside_, queue_index).lower_priority().create_flow(port_id_) != nullptr;
+    log_info(fmt::format("DPDK device {} selects queues by the queue secret{}", device_name_,
+                         has_stranger_queue ? ", and separates datagrams without it" : ""));
   }
   return !has_failed_;
 }

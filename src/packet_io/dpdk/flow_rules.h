@@ -31,7 +31,8 @@ class FlowRules {
   /// Returns whether the device accepts the kind of rule that `install_secret_rules` needs.
   [[nodiscard]] bool can_match_secrets() const;
   /// Replaces all rules by those that select the worker and the class of each datagram with one of
-  /// `secrets`. The rules of a secret that stays valid stay in place. Returns false, now and in
+  /// `secrets`. The rules of a secret that stays valid stay in place. If the device has rule
+  /// priorities, the remaining datagrams go to `QueueClass::kStranger`. Returns false, now and in
   /// every later call, if the device refuses a rule. The source port rules then apply again.
   bool install_secret_rules(QueueSecrets secrets);
 

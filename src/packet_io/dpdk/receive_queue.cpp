@@ -49,14 +49,16 @@ std::size_t ReceiveQueue::receive_frames(std::size_t output_count, bool has_othe
   for (std::size_t* token_count : {&stranger_token_count_, &host_token_count_})
     *token_count = std::min(*token_count + kStrangerTokenCountPerCall, kMaxTokenCount);
   discarded_count_ = 0;
-  // With flow rules, a filtered poll yields only a few frames. Their batch gives the worker no time
-  // to prefetch the next one, so it must not precede every batch of another queue.
-  const bool is_deferrable = has_other_input && stranger_token_count_ < kMaxTokenCount &&
-                             get_size() == 0 && interface_.device.separates_acknowledgements();
+  const bool is_flooded = stranger_token_count_ < kMaxTokenCount;
+  const bool has_rules = interface_.device.separates_acknowledgements();
+  // With flow rules, the card drops the flood at no cost, so other input has the worker's time.
+  const bool is_deferrable = has_other_input && is_flooded && has_rules && get_size() == 0;
   if (is_deferrable && ++deferred_poll_count_ % kDeferredPollCount != 0) return 0;
-  // Native traffic shares the queue at a member, so the one poll makes up for the omitted ones.
+  // The one poll makes up for the omitted ones if native traffic shares the queue.
+  const bool has_native_traffic =
+      interface_.opposite != nullptr && queue_class_ == QueueClass::kDefault;
   const std::size_t max_filtered_count = !has_other_input ? kMaxFilteredFrameCount
-                                         : is_deferrable && interface_.opposite != nullptr
+                                         : is_deferrable && has_native_traffic
                                              ? kDeferredPollCount * kRequestSize
                                              : 0;
   if (get_size() < kLookaheadCount) {
@@ -75,6 +77,14 @@ std::size_t ReceiveQueue::receive_frames(std::size_t output_count, bool has_othe
     if (discarded_count_ != 0 && get_size() < kLookaheadCount) return discarded_count_;
   }
   Device& device = interface_.device;
+  // A flood fills the device's queue within a short stall. The worker therefore keeps that queue
+  // empty, and the frames that pass the filter wait in the backlog.
+  if (is_flooded && !has_rules && !is_overloaded_ && get_size() < get_limit() / 2) {
+    for (std::size_t count = 0; count < kMaxFilteredFrameCount; count += kBurstSize) {
+      if (fetch_frames(kBurstSize) < kBurstSize) break;
+    }
+    return discarded_count_;
+  }
   // Most virtual devices cannot tell, so a long time without a pause stands for a filling queue.
   if (!device.is_half_full(queue_index_, queue_class_).value_or(busy_frame_count_ >= get_limit()))
     return discarded_count_;
@@ -106,8 +116,9 @@ std::size_t ReceiveQueue::receive_frames(std::size_t output_count, bool has_othe
   filled_frame_count_ = buffers.size() == max_count ? filled_frame_count_ + max_count : 0;
   if (buffers.empty()) return 0;
   const std::optional secrets = table_.get_queue_secrets();
-  if (is_behind && secrets && queue_class_ == QueueClass::kDefault &&
-      !interface_.config.routes.empty()) {
+  const bool has_strangers =
+      queue_class_ == QueueClass::kDefault || queue_class_ == QueueClass::kStranger;
+  if (is_behind && secrets && has_strangers && !interface_.config.routes.empty()) {
     filter_buffers(buffers, [&](ByteView frame) { return try_admit_frame(frame, *secrets); });
   } else {
     push_buffers(buffers);

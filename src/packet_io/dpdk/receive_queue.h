@@ -11,9 +11,9 @@ namespace zanmere {
 /// The mbuf of a frame in a long backlog is loaded from memory twice, which costs a fifth of the
 /// worker's capacity. Frames therefore stay in the device's queue until that is half full.
 ///
-/// A worker that is behind filters the default queue by the first cache line of each frame. It
-/// discards most frames that no peer can have sent: datagrams without the queue secret, and bare
-/// packets for a border. A few still pass, because a new peer does not know the secret.
+/// A worker that is behind filters the queues without a secret by the first cache line of each
+/// frame. It discards most frames that no peer can have sent: datagrams without the queue secret,
+/// and bare packets for a border. A few still pass, because a new peer does not know the secret.
 ///
 /// An overloaded device without a queue for acknowledgements drops them like any other frame. So
 /// once the backlog is full, the worker discards the excess itself, except for those and for link

@@ -17,6 +17,9 @@ constexpr Duration kSpinDuration = 100us;
 constexpr int kIdleTimePerSleepTime = 4;
 constexpr Duration kMaxSleepDuration = 1ms;
 
+/// A smaller batch stays open. Each source can thus add at least as many datagrams as it has.
+constexpr std::size_t kMinBatchCount = kBatchSize / 2 + 1;
+
 /// The worker's timers run after this many batches.
 constexpr std::size_t kMaxPassBatchCount = 4;
 
@@ -52,8 +55,9 @@ DpdkWorkerPort::DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor
       handoff_(table, handoff_rings, worker_index, budget_, overflow_count_),
       prefers_bundles_(table.get_config().use_sockets) {
   for (const auto& interface : table.get_interfaces()) {
-    for (const QueueClass queue_class :
-         {QueueClass::kAcknowledgement, QueueClass::kData, QueueClass::kDefault})
+    // The classes with few datagrams come first, so that the others complete their batch.
+    for (const QueueClass queue_class : {QueueClass::kStranger, QueueClass::kAcknowledgement,
+                                         QueueClass::kDefault, QueueClass::kData})
       receive_queues_.emplace_back(table, *interface, worker_index, queue_class, budget_);
     prefers_bundles_ |=
         !interface->config.routes.empty() && is_copying_memif(interface->config.device);
@@ -117,6 +121,8 @@ void DpdkWorkerPort::release_current_batch() noexcept {
 void DpdkWorkerPort::prepare_batches() noexcept {
   if (!host_output_.empty() && ready_count_ < 2) [[unlikely]]
     receive_host_packets(host_output_, Origin::kHostOutput);
+  if (!transmitter_.get_mtu_reports().empty() && ready_count_ < 2) [[unlikely]]
+    receive_mtu_reports();
   const std::span interfaces = table_.get_interfaces();
   // Each source is polled twice, because a single busy source must yield both batches.
   const std::size_t poll_count = 2 * (receive_queues_.size() + 1);
@@ -131,11 +137,17 @@ void DpdkWorkerPort::prepare_batches() noexcept {
       receive_from_queue(receive_queues_[source_index_++]);
     } else {
       source_index_ = 0;
-      if (worker_count_ > 1) receive_from_workers();
-      if (!transmitter_.get_mtu_reports().empty()) [[unlikely]]
-        receive_mtu_reports();
+      // The other workers together can hand off more than the rest of one batch in each round.
+      if (worker_count_ > 1 && receive_from_workers() >= kMinBatchCount) receive_from_workers();
+      commit_datagrams(1);
     }
   }
+  if (ready_count_ < 2) commit_datagrams(1);
+}
+
+void DpdkWorkerPort::commit_datagrams(std::size_t min_count) noexcept {
+  if (ready_count_ < batches_.size() && batches_[ready_count_]->count >= min_count)
+    commit_batch(*batches_[ready_count_], Origin::kOutside, nullptr);
 }
 
 void DpdkWorkerPort::commit_batch(Batch& batch, Origin origin, const Interface* opposite) noexcept {
@@ -145,20 +157,22 @@ void DpdkWorkerPort::commit_batch(Batch& batch, Origin origin, const Interface* 
   std::iter_swap(std::ranges::find(batches_, &batch), &batches_[ready_count_++]);
 }
 
-void DpdkWorkerPort::receive_from_workers() noexcept {
+std::size_t DpdkWorkerPort::receive_from_workers() noexcept {
   Batch& datagrams = *batches_[ready_count_];
-  handoff_.receive_datagrams().consume_batch([&](rte_mbuf* buffer) {
+  InputBacklog& input = handoff_.receive_datagrams();
+  input.consume_frames(datagrams.count_free_slots(), [&](rte_mbuf* buffer) {
     // The other worker's cache still shares the lines that this one will write.
     prefetch_for_writing(buffer, 0);
     prefetch_for_writing(get_frame(*buffer).data(), 0);
     prefetch_for_writing(get_frame(*buffer).data(), kCacheLineSize);
     datagrams.add_frame(buffer, get_frame(*buffer), buffer->hash.usr);
   });
-  commit_batch(datagrams, Origin::kOutside, nullptr);
+  commit_datagrams(kMinBatchCount);
+  return input.get_size();
 }
 
 void DpdkWorkerPort::receive_mtu_reports() noexcept {
-  Batch& packets = *batches_[ready_count_];
+  Batch& packets = *batches_[ready_count_ + 1];
   Transmitter::MtuReports& reports = transmitter_.get_mtu_reports();
   for (rte_mbuf* buffer : reports) packets.add_frame(buffer, get_frame(*buffer), 0);
   reports.clear();
@@ -166,7 +180,7 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
 }
 
 void DpdkWorkerPort::receive_host_packets(HostPackets& packets, Origin origin) noexcept {
-  Batch& batch = *batches_[ready_count_];
+  Batch& batch = *batches_[ready_count_ + 1];
   for (const auto& [buffer, bytes] : packets) batch.add_frame(buffer, bytes, 0);
   packets.clear();
   commit_batch(batch, origin, nullptr);
@@ -183,7 +197,7 @@ void DpdkWorkerPort::receive_host_packets(HostPackets& packets, Origin origin) n
   Batch& datagrams = *batches_[ready_count_];
   Batch& packets = *batches_[ready_count_ + 1];
   const OuterHeaderMatcher matcher(table_.get_outside());
-  queue.consume_batch([&](rte_mbuf* buffer) {
+  queue.consume_frames(datagrams.count_free_slots(), [&](rte_mbuf* buffer) {
     const std::span frame = get_frame(*buffer);
     const bool is_usable = buffer->data_off >= kMaxEncapsulationSize && buffer->nb_segs == 1;
     if (is_usable && matcher.matches_frame(frame)) [[likely]] {
@@ -198,7 +212,7 @@ void DpdkWorkerPort::receive_host_packets(HostPackets& packets, Origin origin) n
     packets.add_frame(buffer, frame.subspan(ETH_HLEN, size), 0);
   });
   waiting_input_count_ += queue.get_size();
-  commit_batch(datagrams, Origin::kOutside, nullptr);
+  commit_datagrams(kMinBatchCount);
   commit_batch(packets, interface.get_origin(), interface.opposite);
   handoff_.flush_outputs(kBatchSize);
 }

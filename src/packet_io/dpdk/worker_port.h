@@ -61,6 +61,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
     std::array<Frame, kBatchSize> frames;
     std::array<rte_mbuf*, kBatchSize> buffers;
 
+    [[nodiscard]] std::size_t count_free_slots() const noexcept { return kBatchSize - count; }
     void add_frame(rte_mbuf* buffer, std::span<std::uint8_t> bytes,
                    std::uint8_t traffic_class) noexcept {
       const std::size_t index = count++;
@@ -85,8 +86,11 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
                     std::span<std::uint8_t> payload, std::uint8_t traffic_class) noexcept;
   /// Makes `batch` the last ready one, unless it is empty.
   void commit_batch(Batch& batch, Origin origin, const Interface* opposite) noexcept;
+  /// Commits the open batch if it has at least `min_count` datagrams.
+  void commit_datagrams(std::size_t min_count) noexcept;
   void release_current_batch() noexcept;
-  void receive_from_workers() noexcept;
+  /// Returns the number of datagrams that still wait.
+  std::size_t receive_from_workers() noexcept;
   void receive_mtu_reports() noexcept;
   void receive_host_packets(HostPackets& packets, Origin origin) noexcept;
   void receive_from_queue(ReceiveQueue& queue) noexcept;
@@ -118,7 +122,9 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   std::size_t source_index_ = 0;
   /// One batch can be ready when an interface yields two more.
   std::array<Batch, 3> batch_storage_;
-  /// The ready batches from the oldest to the newest, and then the empty ones.
+  /// The ready batches from the oldest to the newest, the open batch of datagrams, and then an
+  /// empty one. The worker prefetches one batch ahead, so a small batch would leave it no time to
+  /// prefetch the next. The open batch therefore collects the datagrams of several sources.
   std::array<Batch*, 3> batches_{&batch_storage_[0], &batch_storage_[1], &batch_storage_[2]};
   std::size_t ready_count_ = 0;
   /// The number of batches since the last empty one.

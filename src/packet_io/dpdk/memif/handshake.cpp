@@ -98,7 +98,9 @@ std::vector<AddRing> plan_rings(const MemifClientOptions& options, unsigned size
   std::vector<AddRing> rings;
   for (const std::uint16_t flags : {1, 0}) {
     for (std::size_t index = 0; index < class_count * options.queue_count; ++index) {
-      const bool is_small = QueueClass(index / options.queue_count) == QueueClass::kAcknowledgement;
+      const bool is_small =
+          QueueClass(index / options.queue_count) == QueueClass::kAcknowledgement ||
+          index >= count_class_queues(options.queue_count);
       const std::uint8_t exponent =
           is_small ? std::min(size_exponent, kAcknowledgementRingSizeExponent) : size_exponent;
       rings.push_back({flags, static_cast<std::uint16_t>(index), 0,

@@ -330,9 +330,10 @@ bool is_copying_memif(const std::string& specification) {
 std::size_t count_memif_buffers(const DeviceConfig& config) {
   const MemifArguments arguments = parse_arguments(config.specification);
   if (!arguments.is_zero_copy) return 0;
-  // A card has two large rings and a small one for input, and uses one ring for output.
+  // A worker has two large and two small rings for input, and uses one ring for output. The ring of
+  // the strangers is large.
   const std::size_t ring_size = std::size_t{1} << arguments.options.ring_size_exponent;
-  return config.queue_count * (3 * ring_size + 2 * kAcknowledgementDescriptorCount);
+  return config.queue_count * (3 * ring_size + 2 * kAcknowledgementDescriptorCount) + ring_size;
 }
 
 std::unique_ptr<Device> open_memif_device(const DeviceConfig& config, const BufferPool& pool) {
