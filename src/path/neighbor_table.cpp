@@ -80,7 +80,7 @@ void NeighborTable::reset_neighbor(Neighbor& neighbor, const Peer* peer, BootTim
     while (channel->outgoing.get_oldest_send_time()) expire_datagram(*channel, now);
     channel->outgoing.release_acknowledged_packets(BootTime::max(), retention_pool_);
     flush_backlog(*channel, now);
-    std::erase(active_channels_, channel.get());
+    active_channels_.remove_channel(*channel);
     std::erase(limited_channels_, channel.get());
     if (peer == nullptr) continue;
     neighbor.endpoint_ = peer->link.endpoint;
@@ -172,7 +172,7 @@ void NeighborTable::update_path_count(Neighbor& neighbor) const noexcept {
 
 BootTime NeighborTable::find_oldest_send_time(BootTime now) const noexcept {
   BootTime oldest_time = now;
-  for (const Channel* channel : active_channels_) {
+  for (const Channel* channel : active_channels_.get_channels()) {
     if (!channel->outgoing.is_down() && channel->neighbor.get_worker_count() > 0)
       oldest_time = std::min(oldest_time, channel->outgoing.get_oldest_send_time().value_or(now));
   }

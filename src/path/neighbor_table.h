@@ -5,6 +5,7 @@
 
 #include "path/forwarder_context.h"
 #include "path/selection/route.h"
+#include "path/stream/active_channels.h"
 
 namespace zanmere {
 
@@ -79,34 +80,26 @@ class NeighborTable {
   [[nodiscard]] BootTime get_deadline() const noexcept { return deadline_; }
   /// Makes sure that the channel is polled by `deadline`.
   void activate_channel(Channel& channel, BootTime deadline) {
-    if (!channel.is_active_) active_channels_.push_back(&channel);
-    channel.is_active_ = true;
+    active_channels_.add_channel(channel, deadline);
     deadline_ = std::min(deadline_, deadline);
   }
-  /// Calls `poll(channel)` for each active channel. It returns the channel's next deadline, or
-  /// `BootTime::max()` to deactivate it. It may activate other channels.
+  [[nodiscard]] bool is_full_poll_due(BootTime now) const noexcept {
+    return active_channels_.is_full_poll_due(now);
+  }
+  /// See `ActiveChannels::poll_channels`.
   template <typename Function>
-  void poll_active_channels(const Function& poll) {
+  void poll_active_channels(BootTime now, const Function& poll) {
     deadline_ = BootTime::max();
-    for (std::size_t index = 0; index < active_channels_.size();) {
-      active_channels_[index]->frame_quota.datagram_count = 0;
-      const BootTime deadline = poll(*active_channels_[index]);
-      deadline_ = std::min(deadline_, deadline);
-      if (deadline != BootTime::max()) {
-        ++index;
-        continue;
-      }
-      active_channels_[index]->is_active_ = false;
-      active_channels_[index] = active_channels_.back();
-      active_channels_.pop_back();
-    }
+    const BootTime deadline = active_channels_.poll_channels(now, poll);
+    deadline_ = std::min(deadline_, deadline);
   }
 
   /// Returns when the oldest unacknowledged datagram to a working peer was sent, or else `now`.
   [[nodiscard]] BootTime find_oldest_send_time(BootTime now) const noexcept;
   /// Only an active channel has a quota.
   void revoke_frame_quotas() noexcept {
-    for (Channel* channel : active_channels_) channel->frame_quota.datagram_count = 0;
+    for (Channel* channel : active_channels_.get_channels())
+      channel->frame_quota.datagram_count = 0;
   }
 
   /// Must be called when `route.is_waiting()` becomes true.
@@ -185,7 +178,7 @@ class NeighborTable {
   std::vector<Neighbor*> neighbors_by_peer_;
   std::vector<Route*> routes_by_owner_;
   std::vector<Neighbor*> siblings_;
-  std::vector<Channel*> active_channels_;
+  ActiveChannels active_channels_;
   std::vector<Channel*> limited_channels_;
   std::vector<Route*> waiting_routes_;
   std::vector<LostPackets> lost_packets_;

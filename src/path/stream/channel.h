@@ -130,10 +130,12 @@ class alignas(2 * kCacheLineSize) Channel {
   std::array<BundlePath, kMaxPathCount> paths;
 
  private:
-  friend class NeighborTable;
+  friend class ActiveChannels;
 
-  /// The channel is in the table's list of those that may have a deadline.
-  bool is_active_ = false;
+  static constexpr std::uint32_t kInactive = UINT32_MAX;
+
+  /// The index in the list of the channels that may have a deadline.
+  std::uint32_t active_index_ = kInactive;
   bool is_path_check_due_ = false;
   std::uint8_t probe_path_index_ = 0;
   BootTime path_check_time_;

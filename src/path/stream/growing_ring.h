@@ -41,6 +41,18 @@ class GrowingRing {
     prefetch_for_writing(&item, 2 * kCacheLineSize);
     return item;
   }
+  /// For a pass over the items from `position` to `end`, which are no longer in the caches. The
+  /// first starts to load the first items, and the second belongs in each iteration.
+  void start_prefetch(std::uint64_t position, std::uint64_t end) const noexcept {
+    constexpr std::size_t kStride = std::max<std::size_t>(kCacheLineSize / sizeof(Item), 1);
+    for (end = std::min(end, position + kPrefetchDistance); position < end; position += kStride)
+      prefetch_for_writing(&get_item(position), 0);
+    asm volatile("");
+  }
+  [[gnu::always_inline]] void continue_prefetch(std::uint64_t position,
+                                                std::uint64_t end) const noexcept {
+    prefetch_for_writing(&get_item(std::min(position + kPrefetchDistance, end - 1)), 0);
+  }
   /// Returns how many more items fit, which is at least 1.
   std::size_t reserve_items() {
     if (size() == capacity_) [[unlikely]]
@@ -55,6 +67,7 @@ class GrowingRing {
   }
 
  private:
+  static constexpr std::size_t kPrefetchDistance = 96;
   static constexpr std::size_t kMinCapacity = 4;
   static constexpr std::size_t kMaxIdleCapacity = 256;
 

@@ -41,6 +41,11 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
       progress.oldest_send_time = timeout_send_time_;
     timeout_position_.reset();
   }
+  // In a steady stream, about as many packets leave the retention as enter it.
+  const StreamPosition begin = datagrams_.get_begin_position();
+  const StreamPosition new_count = acknowledged_end_ - std::min(previous_end, acknowledged_end_);
+  datagrams_.start_prefetch(begin, std::min(begin + new_count, oldest_position_));
+  datagrams_.start_prefetch(previous_end, acknowledged_end_);
   // An acknowledgement that was overtaken states a `retention_time` that may have risen since.
   if (progress.is_current) {
     release_acknowledged_packets(now - lateness - header.retention_time * kRetentionTimeUnit, pool);
@@ -73,6 +78,7 @@ void OutgoingStream::acknowledge_datagrams(const StreamAcknowledgement& acknowle
     if (end - position < kBitCount) bits &= (std::uint64_t{1} << (end - position)) - 1;
     for (; bits != 0; bits &= bits - 1) {
       const StreamPosition current = position + std::countr_zero(bits);
+      datagrams_.continue_prefetch(current, end);
       SentDatagram& datagram = datagrams_.get_item(current);
       if (datagram.is_acknowledged) continue;
       if (!progress.oldest_send_time) [[unlikely]]

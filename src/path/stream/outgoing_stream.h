@@ -131,6 +131,7 @@ class OutgoingStream {
     const StreamPosition end = std::max(acknowledged_end_, oldest_position_);
     StreamPosition position = datagrams_.get_begin_position();
     for (; position < end; ++position) {
+      datagrams_.continue_prefetch(position, end);
       SentDatagram& datagram = datagrams_.get_item(position);
       if (!datagram.is_acknowledged || datagram.packet_data == nullptr) continue;
       if (datagram.time > end_time) break;

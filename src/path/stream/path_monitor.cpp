@@ -179,9 +179,10 @@ void PathMonitor::poll_channels(const BatchContext& context) {
   stalls_.record_expiry(next_poll_time_, now);
   if (is_border_) {
     retention_times_.cover_own_timeout(stalls_.get_min_failure_timeout(now), now);
-    retention_times_.cover_unacknowledged_packets(now - neighbors_.find_oldest_send_time(now));
+    if (neighbors_.is_full_poll_due(now))
+      retention_times_.cover_unacknowledged_packets(now - neighbors_.find_oldest_send_time(now));
   }
-  neighbors_.poll_active_channels([&](Channel& channel) {
+  neighbors_.poll_active_channels(now, [&](Channel& channel) {
     if (now >= channel.acknowledgement_timer.get_deadline())
       send_acknowledgements(context, channel);
     const BootTime expiry_time = expire_datagrams(channel, now);
