@@ -9,6 +9,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 
 - [The time of one packet](design/packet-path.md)
 - [Where the time of the main job goes](design/wire-time.md)
+- [A border's own time per packet](design/border-time.md)
 - [The staged pipeline](design/pipeline.md)
 - [The MAC: AES-128-GMAC with our own carry-less multiplication kernel](design/mac.md)
 - [Tag validation: restarts, keys and queues](design/tag-validation.md)

@@ -61,6 +61,12 @@ With flow rules, each poll of the default queue yielded a batch of four frames. 
 during almost no work. While other input waits, the flooded queue is now polled once in eight calls. One worker that was offered 2.2 Mpps beside
 8 Mpps then delivered 2.05 Mpps (1.58 to 2.17) instead of 1.27 (1.13 to 1.98), in nine alternating trials of 1 s on a busy machine.
 
+The card's rules end with one of lower priority, which sends the remaining datagrams for the router to one queue of worker 0. A flood that only looks
+tagged then shares no queue with native traffic, ARP or the host's packets. One queue suffices, because the card drops its excess, and it costs a card with 64 queues no worker.
+A card that refuses the rule keeps the three classes.
+
+Without flow rules, frames stayed in a flooded ring until it was half full, as they do otherwise. The worker now keeps that ring empty, so that all of it covers a stall.
+
 At a member, bare packets are never filtered, because a flood of them cannot be told from native traffic. With flow rules, they share the
 worker equally with the tagged datagrams. Without, a flood of bare packets still takes the place of genuine datagrams, and only the cheaper drops help.
 
