@@ -2,6 +2,7 @@
 
 import contextlib
 import ipaddress
+import json
 import os
 import selectors
 import signal
@@ -12,9 +13,11 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
-from scripts.lab_client import CommandError, Lab, Node, fetch_metric, open_temporary_lab, wait_until
+from scripts.lab_client import (
+    PROGRAM, CommandError, Lab, Node, fetch_metric, open_temporary_lab, run_command, wait_until)
 
 LAB_OPTIONS = ("--shape", "3x2x3", "--skew-ms", "500")
 PERIOD_S = 10
@@ -23,6 +26,7 @@ PACKET_RATE = 5000
 FLOOD_PACKET_COUNT = 2000
 # See docs/protocol.md.
 TAG_FIELD = slice(28, 40)
+CLIENT_PORT = 40_000
 DNS_PORT = 53
 LINKS = ("member to regional border", "up to the top-level border", "across the federation",
          "down to the regional border", "regional border to member")
@@ -39,7 +43,7 @@ def build_query(source: Node, destination: Node) -> bytes:
     """Returns a unique IPv4 packet from one member's address to the DNS port of another."""
     addresses = [ipaddress.ip_network(node["prefixes"][0])[1].packed
                  for node in (source, destination)]
-    udp = struct.pack("!HHH2x16s", 40_000, DNS_PORT, 24, os.urandom(16))
+    udp = struct.pack("!HHH2x16s", CLIENT_PORT, DNS_PORT, 24, os.urandom(16))
     return struct.pack("!BxH4xBB2x4s4s", 0x45, 20 + len(udp), 64, socket.IPPROTO_UDP,
                        *addresses) + udp
 
@@ -88,7 +92,8 @@ class Demonstration:
         self._deliveries.listen(self.server["name"], parse_endpoint(self.server["deliver"]))
 
     def run(self) -> None:
-        tagged_datagram = self._trace_packet()
+        tagged_datagram = self._capture_packet()
+        self._trace_path()
         end_time = time.monotonic() + LOAD_DURATION_S
         with self.lab.generate_load("--rate", PACKET_RATE, "--exclude",
                                     self.server["name"]) as report:
@@ -137,7 +142,7 @@ class Demonstration:
         for router in routers:
             self._register_endpoint(router, router["outside"])
 
-    def _trace_packet(self) -> bytes:
+    def _capture_packet(self) -> bytes:
         """Returns the datagram on the last link."""
         print(f"\n1. One packet from {self.victim['name']} to {self.server['name']}, "
               "captured on every link")
@@ -152,6 +157,23 @@ class Demonstration:
         self._check(len(set(tags)) == len(LINKS),
                     f"delivered byte for byte, under {len(set(tags))} different tags")
         return hops[-1][1]
+
+    def _trace_path(self) -> None:
+        for node in self.nodes.values():
+            if node["kind"] == "border" or node in (self.victim, self.server):
+                path = Path(node["config"])
+                path.write_text(f'contact = "noc@{node["name"]}.example"\n{path.read_text()}')
+                run_command(PROGRAM, "config", "reload", path, node["pid"])
+        addresses = [str(ipaddress.ip_network(node["prefixes"][0])[1])
+                     for node in (self.victim, self.server)]
+        print("\n   zanmere trace {} {} CONFIG".format(*addresses))
+        trace = json.loads(run_command(
+            PROGRAM, "trace", *addresses, self.victim["config"], "--json",
+            "--source-port", CLIENT_PORT, "--destination-port", DNS_PORT))
+        for number, hop in enumerate(trace["hops"], start=1):
+            print("   {}  {role:8}{rtt_ms:7.3f} ms  {verdict:9}{contact}".format(number, **hop))
+        self._check(trace["result"] == "delivered" and len(trace["hops"]) == len(LINKS) + 1,
+                    f"each of the {len(trace['hops'])} routers answered with its verdict")
 
     def _count_drops(self) -> Counter[str]:
         return sum((Counter(node.get("drop_counts")) for node in self.lab.fetch_nodes().values()),

@@ -22,6 +22,13 @@ class CommandError(Exception):
     pass
 
 
+def run_command(*command: object) -> str:
+    result = subprocess.run(list(map(str, command)), capture_output=True, text=True)
+    if result.returncode != 0:
+        raise CommandError(f"{result.args}: status={result.returncode}: {result.stderr}")
+    return result.stdout
+
+
 class Lab:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -30,11 +37,7 @@ class Lab:
 
     def run(self, command: str, *arguments: object) -> str:
         """Returns the output of `zanmere lab COMMAND DIRECTORY ARGUMENTS`."""
-        result = subprocess.run(self._build_command(command, *arguments), capture_output=True,
-                                text=True)
-        if result.returncode != 0:
-            raise CommandError(f"{result.args}: status={result.returncode}: {result.stderr}")
-        return result.stdout
+        return run_command(*self._build_command(command, *arguments))
 
     def administer(self, alliance: str, *arguments: object) -> Any:
         return json.loads(self.run("admin", alliance, *arguments, "--json"))

@@ -56,6 +56,8 @@ void dispatch_command(const std::vector<std::string>& arguments) {
   add_group(app, "replica", "Run and replace registry replicas");
   add_node_commands(app);
   add_diagnosis_commands(app);
+  add_trace_command(app);
+  add_filter_commands(app);
   add_router_administration_commands(app, registry_options);
   add_registry_commands(app, registry_options);
   add_identity_commands(app);

@@ -48,6 +48,8 @@ struct RegistryOptions;
 // Each command file defines one registration function, declared here.
 void add_node_commands(CLI::App& app);
 void add_diagnosis_commands(CLI::App& app);
+void add_filter_commands(CLI::App& app);
+void add_trace_command(CLI::App& app);
 void add_identity_commands(CLI::App& app);
 void add_alliance_commands(CLI::App& app, RegistryOptions& options);
 void add_member_commands(CLI::App& app, RegistryOptions& options);

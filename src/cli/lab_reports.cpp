@@ -23,6 +23,7 @@ Json make_node_json(const Lab& lab, const NodeReport& report) {
               {"alliance", node.alliance},
               {"pid", report.pid ? Json(*report.pid) : Json()},
               {"ready", get_answer(&NodeStatus::is_ready)},
+              {"config", lab.is_local(node) ? Json(lab.get_config_file(node)) : Json()},
               {"data_directory", lab.is_local(node) ? Json(lab.get_data_directory(node)) : Json()},
               {"metrics", get_endpoint(NodePort::kMetrics)}};
   if (node.kind == NodeKind::kReplica) {

@@ -1,1 +1,1 @@
-add_module(forward zanmere_path zanmere_signaling)
+add_module(forward zanmere_path zanmere_filter)

@@ -52,6 +52,8 @@ void Forwarder::forward_batch(const ForwardingSnapshot& snapshot, Instant now,
     rest.empty() ? start_prefetch(context, batch.next_origin, batch.next_frames)
                  : start_prefetch(context, batch.origin, rest);
     decoder_.decode_frames(context, batch, group, group_lines_, packets_);
+    if (snapshot.filters) [[unlikely]]
+      filter_stage_.drop_matching_packets(context, *snapshot.filters, batch.origin, packets_);
     route_packets(context, batch.origin);
   }
   send_batch(context);
@@ -185,7 +187,7 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
   if (verdict.action == Action::kDeliver && details.is_tagged()) return kOwnParticipant;
   const Exit exit = verdict.action == Action::kDeliver ? Exit::kInside : Exit::kUpstream;
   counters_.flow_sampler.offer_packet(
-      context.now.wall, [&] { return get_input_interface(origin, index); },
+      context.now.wall, [&] { return packets_.get_input_interface(origin, index); },
       get_bare_interface(exit == Exit::kInside), bytes);
   const bool is_host_packet =
       is_host_input || (origin == Origin::kHostOutput && exit == Exit::kUpstream);
@@ -200,7 +202,7 @@ bool Forwarder::apply_exceptional_verdict(const BatchContext& context, Origin or
   const bool is_from_inside = origin == Origin::kInside;
   if (verdict.action == Action::kDrop) {
     counters_.record_drop(verdict.drop_reason, is_from_inside, context.now, bytes,
-                          [&] { return get_input_interface(origin, index); });
+                          [&] { return packets_.get_input_interface(origin, index); });
     return false;
   }
   if (verdict.would_drop)

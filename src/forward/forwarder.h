@@ -1,6 +1,7 @@
 #pragma once
 
 #include "forward/datagram_decoder.h"
+#include "forward/filter_stage.h"
 
 namespace zanmere {
 
@@ -13,6 +14,7 @@ namespace zanmere {
 ///     check headers   `DatagramDecoder`   finds each datagram's stream and key
 ///     verify          `compute_tags`
 ///     accept          `DatagramDecoder`   rejects replays, and extracts the packets
+///     filter          `FilterStage`       drops what a destination's owner has asked to drop
 ///     look up         `AddressTable`      labels both addresses
 ///     classify        `Rules`             drops a packet, or names its next stage
 ///     dispatch        `PathManager`       selects the next hop of each packet that needs a tag
@@ -74,7 +76,6 @@ class Forwarder {
   void deliver_packets(const BatchContext& context);
   /// Passes `packets_to_dispatch_` and `packets_to_deliver_` to the `FlowSampler`.
   void sample_tagged_packets(const BatchContext& context, Origin origin);
-  [[nodiscard]] FlowInterface get_input_interface(Origin origin, std::size_t index) const;
 
   [[nodiscard]] Stamp make_stamp(const BatchContext& context, ByteView packet) noexcept;
   void deliver_packet(const StampedPacket& packet) {
@@ -114,6 +115,7 @@ class Forwarder {
   BootTime next_readiness_check_time_;
   /// The worker is not woken for this.
   BootTime next_cleanup_time_;
+  FilterStage filter_stage_{config_.worker_index, counters_};
 };
 
 }  // namespace zanmere

@@ -12,9 +12,8 @@ FlowInterface get_peer_interface(const Peer& peer) {
 
 }  // namespace
 
-FlowInterface Forwarder::get_input_interface(Origin origin, std::size_t index) const {
-  const PacketGroup::Details& details = packets_.details[index];
-  if (details.is_tagged()) return get_peer_interface(details.sender->get_peer());
+FlowInterface PacketGroup::get_input_interface(Origin origin, std::size_t index) const {
+  if (details[index].is_tagged()) return get_peer_interface(details[index].sender->get_peer());
   return get_bare_interface(origin == Origin::kInside || origin == Origin::kHostOutput);
 }
 
@@ -27,13 +26,13 @@ void Forwarder::sample_tagged_packets(const BatchContext& context, Origin origin
     // The dispatcher drops such a packet, and samples it as a drop.
     if (!departure.route->has_routers()) return;
     while (packets_.bytes[index].data() != departure.packet.bytes.data()) ++index;
-    sampler.record_sample(context.now.wall, get_input_interface(origin, index),
+    sampler.record_sample(context.now.wall, packets_.get_input_interface(origin, index),
                           get_peer_interface(departure.route->get_routers().front()->get_peer()),
                           departure.packet.bytes);
   });
   sampler.select_packets(packets_to_deliver_.size(), [&](std::size_t position) {
     const std::size_t delivered_index = packets_to_deliver_[position];
-    sampler.record_sample(context.now.wall, get_input_interface(origin, delivered_index),
+    sampler.record_sample(context.now.wall, packets_.get_input_interface(origin, delivered_index),
                           FlowInterface::kInside, packets_.bytes[delivered_index]);
   });
 }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "base/batch_array.h"
+#include "diagnosis/flow_sample.h"
+#include "net/port.h"
 #include "path/neighbor.h"
 
 namespace zanmere {
@@ -23,6 +25,8 @@ struct PacketGroup {
   };
 
   [[nodiscard]] std::size_t get_count() const noexcept { return bytes.size(); }
+  /// For the export of flows.
+  [[nodiscard]] FlowInterface get_input_interface(Origin origin, std::size_t index) const;
   void reserve_packets(std::size_t count) {
     bytes.reserve_items(count);
     details.reserve_items(count);

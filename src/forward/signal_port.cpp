@@ -95,7 +95,7 @@ Neighbor* SignalPort::select_relay(const BatchContext& context, const Route& rou
     if (is_cut_off && neighbor.get_peer().is_sibling() && !has_failed(&neighbor))
       siblings.push_back(&neighbor);
   }
-  return siblings.empty() ? nullptr : siblings[envelope.attempt % siblings.size()];
+  return siblings.empty() ? nullptr : siblings[relay_count_++ % siblings.size()];
 }
 
 }  // namespace zanmere

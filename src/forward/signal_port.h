@@ -36,6 +36,8 @@ class SignalPort {
 
   PathManager& paths_;
   SignalQueues* queues_ = nullptr;
+  /// A sibling may be cut off too, so repetitions of a signal take the siblings in turn.
+  std::size_t relay_count_ = 0;
   /// By the sender's `OwnerIndex` plus 1, and the siblings first. A change of the participants can
   /// shift the buckets, which at most refills them once.
   std::vector<RefillTimes> refill_times_;

@@ -198,6 +198,12 @@ void DataPlane::set_options(const RuleOptions& options) {
   publish_snapshot(get_snapshot(), /*has_new_inputs=*/true);
 }
 
+void DataPlane::set_filters(std::shared_ptr<const FilterTable> filters) {
+  ForwardingSnapshot snapshot = get_snapshot();
+  snapshot.filters = std::move(filters);
+  publish_snapshot(std::move(snapshot));
+}
+
 void DataPlane::set_host_fault(std::string reason, bool can_deliver) {
   if (reason == get_snapshot().host_fault) return;
   ForwardingSnapshot snapshot = get_snapshot();

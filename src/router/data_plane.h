@@ -67,6 +67,7 @@ class DataPlane {
   /// Derives the keys and queue secrets that are due. `set_authorization` does that too.
   void advance_keys();
   void set_options(const RuleOptions& options);
+  void set_filters(std::shared_ptr<const FilterTable> filters);
   /// A non-empty `reason` makes the router unready. It keeps forwarding what still reaches it.
   /// Unless `can_deliver`, a sibling delivers its tagged packets.
   void set_host_fault(std::string reason, bool can_deliver);

@@ -5,6 +5,7 @@
 #include "alliance/state.h"
 #include "router/dpdk_config.h"
 #include "router/rule_config.h"
+#include "trace/trace_messages.h"
 
 namespace zanmere {
 namespace {
@@ -43,6 +44,11 @@ void read_packet_settings(const TomlReader& root, DataPlaneConfig& config) {
   config.dpdk = read_dpdk_table(root.get_table("dpdk"), {.is_member = !root.contains("border"),
                                                          .family = config.outside.address.family,
                                                          .worker_count = config.worker_count});
+}
+
+std::string parse_contact(const std::string& text) {
+  validate_contact(text);
+  return text;
 }
 
 std::string parse_device_name(const std::string& name) {
@@ -168,6 +174,7 @@ RouterConfig read_router_config(const Path& path) {
     config.node = read_node_config(root);
     read_packet_settings(root, config.data_plane);
     config.ipfix = read_ipfix_table(root);
+    if (root.contains("contact")) config.contact = root.parse_string("contact", parse_contact);
     if (root.contains("member") == root.contains("border")) {
       root.reject_value("member", "expected exactly one of the tables [member] and [border]");
     }
@@ -184,6 +191,7 @@ void write_router_config(const Path& path, const RouterConfig& config, Durabilit
   const DataPlaneConfig& data_plane = config.data_plane;
   TomlWriter writer(path, kRouterConfigFormat);
   write_node_config(writer, config.node);
+  if (config.contact) writer.add_string("contact", *config.contact);
   writer.add_string("outside", to_string(data_plane.outside));
   writer.add_integer("worker_count", data_plane.worker_count);
   writer.add_integer("path_mtu", data_plane.path_mtu);

@@ -30,6 +30,8 @@ struct RouterConfig {
   /// A reload can change these.
   RuleOptions options;
   std::optional<IpfixConfig> ipfix;
+  /// What the router answers to a trace.
+  std::optional<std::string> contact;
 };
 
 /// Throws `InputError` with file, line and cause. Opens none of the files that it refers to.

@@ -9,6 +9,7 @@
 #include "platform/random.h"
 #include "router/address_file.h"
 #include "router/diagnosis.h"
+#include "router/filter_service.h"
 #include "router/host_monitor.h"
 #include "router/router_config.h"
 #include "router/router_status.h"
@@ -16,6 +17,7 @@
 #include "router/signal_service.h"
 #include "router/state_installer.h"
 #include "router/telemetry/traffic_monitor.h"
+#include "router/trace_service.h"
 #include "service/service.h"
 
 namespace zanmere {
@@ -99,6 +101,7 @@ class RouterService final : public Service {
         [this] { return traffic_monitor_.get_health(get_unready_reason()); });
     if (config_.border) context.transport.listen(config_.border->control);
     agent_.set_passes_until_enrolled(config_.options.pass_until_enrolled);
+    trace_agent_.set_contact(config_.contact);
     start_diagnosis_server(context.loop);
     if (!config_.data_plane.uses_sockets()) {
       data_plane_.set_answered_samples(sample_file_.load_addresses());
@@ -115,6 +118,7 @@ class RouterService final : public Service {
     installer_.collect_unlisted_traffic(/*is_urgent=*/false);
     data_plane_.advance_keys();
     traffic_monitor_.measure_load();
+    filter_service_.store_filters();
     sample_file_.store_addresses(data_plane_.get_answered_samples());
     for (const AllianceAgentStatus& alliance : agent_.get_status()) {
       report_lease(lease_logs_[alliance.side], alliance, read_clocks().boot);
@@ -135,6 +139,7 @@ class RouterService final : public Service {
     add_router_metrics(metrics, get_status());
     signal_service_.add_metrics(metrics);
     traffic_monitor_.collect_metrics(metrics);
+    filter_service_.add_metrics(metrics);
   }
 
   void reload_config() override {
@@ -143,14 +148,15 @@ class RouterService final : public Service {
     if (config.node != config_.node || config.border != config_.border ||
         config.data_plane != config_.data_plane) {
       throw InputError(
-          "{}: only [ipfix], clock_offset_ms, customer_prefixes, interior_prefixes, hosted_nodes, "
-          "routing_peers, pass_until_enrolled and deliver_bare_without_lease can change without a "
-          "restart",
+          "{}: only [ipfix], clock_offset_ms, contact, customer_prefixes, interior_prefixes, "
+          "hosted_nodes, routing_peers, pass_until_enrolled and deliver_bare_without_lease can "
+          "change without a restart",
           config_file_.string());
     }
     traffic_monitor_.set_ipfix_config(config.ipfix);
     data_plane_.set_options(add_alliance(config.options));
     agent_.set_passes_until_enrolled(config.options.pass_until_enrolled);
+    trace_agent_.set_contact(config.contact);
     set_clock_offset(clock_offset);
   }
 
@@ -183,6 +189,9 @@ class RouterService final : public Service {
   /// The router forwards without its data directory, so a failure is only logged and retried.
   void start_diagnosis_server(EventLoop& loop) {
     const auto answer_request = [this](std::string_view target) {
+      if (target.starts_with(kFiltersTarget)) return filter_service_.answer_request(target);
+      if (target.starts_with(kTraceTarget))
+        return answer_trace_request(target, signal_service_, trace_agent_);
       return answer_diagnosis_request(target, get_status(), data_plane_, top_report_);
     };
     try {
@@ -211,6 +220,8 @@ class RouterService final : public Service {
   /// Follows `agent_`, so that its first decision knows the siblings in the stored state.
   RoutingMonitor routing_monitor_;
   SignalService signal_service_;
+  FilterService filter_service_{signal_service_, data_plane_, config_.node.data_directory};
+  TraceAgent trace_agent_{signal_service_.get_router(), generate_random<Secret>()};
   /// With it, a DPDK router that starts behind a discard route can tell that from an edge router
   /// that never answers. A wrong file costs a hop.
   AddressFile sample_file_{config_.node.data_directory / "probes"};

@@ -16,14 +16,15 @@ class SignalService {
   void add_handler(SignalHandler& handler, std::initializer_list<SignalKind> kinds) {
     router_.add_handler(handler, kinds);
   }
+  [[nodiscard]] SignalRouter& get_router() noexcept { return router_; }
   /// For a call of a handler from elsewhere, such as a command. It also schedules a poll. The
   /// result is valid until the data plane's next change.
   [[nodiscard]] SignalContext make_context();
+  /// Polls the handlers at once.
+  void poll();
   void add_metrics(Metrics& metrics) const;
 
  private:
-  void poll();
-
   EventLoop& loop_;
   DataPlane& data_plane_;
   SignalRouter router_;

@@ -82,12 +82,14 @@ void SignalRouter::route_signal(const SignalContext& context, const Peer& sender
     handler.handle_drop(context, sender, signal, verdict.drop_reason);
 }
 
-Verdict SignalRouter::send_routed_signal(const SignalContext& context, const Signal& signal) {
+Verdict SignalRouter::classify_own_signal(const SignalContext& context, const Signal& signal) {
   const Bytes packet = make_empty_packet(signal.source, signal.destination);
-  const Verdict verdict =
-      context.snapshot.make_rules(context.now)
-          .classify_inside_packet(packet,
-                                  context.snapshot.table->get_addresses().find_labels(packet));
+  const PacketLabels labels = context.snapshot.table->get_addresses().find_labels(packet);
+  return context.snapshot.make_rules(context.now).classify_inside_packet(packet, labels);
+}
+
+Verdict SignalRouter::send_routed_signal(const SignalContext& context, const Signal& signal) {
+  const Verdict verdict = classify_own_signal(context, signal);
   if (verdict.action == Action::kTag)
     send_to_participant(context, verdict.next_owner, signal, /*may_be_relayed=*/false);
   return verdict;

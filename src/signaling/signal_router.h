@@ -53,8 +53,10 @@ class SignalRouter {
   /// Handles received signals, and polls the handlers. Returns when to call it again at the latest.
   [[nodiscard]] BootTime poll(const ForwardingSnapshot& snapshot, Instant now);
 
-  /// Starts a routed signal at a member router. Returns the verdict on a packet from the inside
-  /// with its addresses. The signal is sent only if that is `Action::kTag`.
+  /// Returns the verdict on a packet from the inside with the addresses of `signal`.
+  [[nodiscard]] static Verdict classify_own_signal(const SignalContext& context,
+                                                   const Signal& signal);
+  /// Starts a routed signal at a member router, if that verdict is `Action::kTag`, and returns it.
   Verdict send_routed_signal(const SignalContext& context, const Signal& signal);
   /// Sends any signal to one router. Nothing is sent before `kSignalVersion` is active.
   void send_to_peer(const SignalContext& context, const Peer& peer, const Signal& signal);

@@ -25,9 +25,6 @@ class SignalNetwork : public LinkedNetwork {
 
   /// For a call of a handler of `router`. It also schedules a poll.
   [[nodiscard]] SignalContext make_context(PathRouter& router);
-  [[nodiscard]] SignalQueues& get_queues(const PathRouter& router) {
-    return controls_.at(&router)->queues;
-  }
   template <typename Handlers>
   [[nodiscard]] Handlers& get_handlers(const PathRouter& router) {
     return *static_cast<Handlers*>(controls_.at(&router)->handlers.get());

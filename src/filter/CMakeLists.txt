@@ -1,0 +1,1 @@
+add_module(filter zanmere_signaling)

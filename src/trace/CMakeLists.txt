@@ -1,0 +1,1 @@
+add_module(trace zanmere_filter)
