@@ -29,7 +29,7 @@ constexpr std::chrono::milliseconds kMaxBatchDuration{5};
 constexpr std::size_t kMaxExpiredBatchCount = 64;
 /// A batch of this many datagrams may have emptied a full queue that is smaller than a batch.
 constexpr std::size_t kMinFullQueueDatagramCount = 64;
-/// Beside a backlog, a socket that anyone can fill is read in one of this many passes.
+/// Beside a backlog, a source that anyone can fill is read in one of this many passes.
 constexpr std::uint8_t kLowPriorityInterval = 8;
 
 /// What the ports of one router share.
@@ -89,7 +89,7 @@ class SocketPort final : public PacketPort {
     while (next_source_ < kSourceCount) {
       const auto source = static_cast<Source>(next_source_++);
       if (descriptors_[source].revents == 0 && !has_buffered_input_[source]) continue;
-      if (source >= kBareSocket && should_defer_source(source)) continue;
+      if (source >= kUpstreamDevice && should_defer_source(source)) continue;
       if (const FrameBatch batch = read_source(source); !batch.frames.empty()) return batch;
     }
     return {};
@@ -147,8 +147,8 @@ class SocketPort final : public PacketPort {
     kDataSocket,
     kInsideSocket,
     kInsideDevice,
+    /// Anyone can fill the sources from here on.
     kUpstreamDevice,
-    /// Anyone can fill the sockets from here on.
     kBareSocket,
     kUnconfirmedSocket,
     kSourceCount,
@@ -179,7 +179,7 @@ class SocketPort final : public PacketPort {
     bare_queue_ = std::make_unique<BareQueue>();
   }
 
-  /// A socket that anyone can fill yields to the backlog of an earlier one, but keeps a share.
+  /// A source that anyone can fill yields to the backlog of an earlier one, but keeps a share.
   bool should_defer_source(Source source) {
     std::uint8_t& count = deferral_counts_[source];
     count = has_backlog_ ? (count + 1) % kLowPriorityInterval : 0;
@@ -231,13 +231,14 @@ class SocketPort final : public PacketPort {
 
   std::span<Frame> read_device(Exit exit, Source source) {
     device_frames_.clear();
-    for (const ByteView packet :
-         std::get<TunQueue>(exits_[static_cast<std::size_t>(exit)]).receive_packets()) {
+    auto& queue = std::get<TunQueue>(exits_[static_cast<std::size_t>(exit)]);
+    for (const ByteView packet : queue.receive_packets()) {
       device_frames_.push_back(
           {const_cast<std::uint8_t*>(packet.data()), static_cast<std::uint32_t>(packet.size())});
     }
     // The queue can hold the remaining segments of a large packet.
     has_buffered_input_[source] = device_frames_.size() > 1;
+    has_backlog_ |= source == kInsideDevice && queue.is_batch_full();
     return device_frames_;
   }
 

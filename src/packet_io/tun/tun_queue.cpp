@@ -142,14 +142,17 @@ void TunQueue::reopen_queue() {
 
 std::span<const ByteView> TunQueue::receive_packets() {
   batch_.clear();
-  std::size_t used_size = 0;
-  while (batch_.size() < kMaxBatchPacketCount &&
-         used_size + kMaxOffloadedPacketSize <= kBatchBufferSize &&
-         (segmenter_.has_next_packet() || read_offloaded_packet())) {
-    batch_.push_back(segmenter_.write_next_packet(&batch_buffer_[used_size]));
-    used_size += batch_.back().size();
+  used_size_ = 0;
+  while (!is_batch_full() && (segmenter_.has_next_packet() || read_offloaded_packet())) {
+    batch_.push_back(segmenter_.write_next_packet(&batch_buffer_[used_size_]));
+    used_size_ += batch_.back().size();
   }
   return batch_;
+}
+
+bool TunQueue::is_batch_full() const noexcept {
+  return batch_.size() == kMaxBatchPacketCount ||
+         used_size_ + kMaxOffloadedPacketSize > kBatchBufferSize;
 }
 
 bool TunQueue::read_offloaded_packet() {

@@ -55,6 +55,8 @@ class TunQueue {
   /// Returns a batch of packets, valid until the next call. If the device has been deleted, it
   /// opens the next one of that name, under the same descriptor number.
   [[nodiscard]] std::span<const ByteView> receive_packets();
+  /// Returns whether a limit has ended the last batch, so that more packets may be waiting.
+  [[nodiscard]] bool is_batch_full() const noexcept;
 
   /// Sends `packets` in order, and returns how many of them the kernel accepted.
   std::size_t send_packets(std::span<const ByteView> packets) noexcept;
@@ -79,6 +81,7 @@ class TunQueue {
   std::unique_ptr<std::uint8_t[]> batch_buffer_;
   PacketSegmenter segmenter_;
   std::vector<ByteView> batch_;
+  std::size_t used_size_ = 0;
 };
 
 }  // namespace zanmere

@@ -1,6 +1,9 @@
 #include "packet_io/socket_ports.h"
 
 #include <gmock/gmock.h>
+#include <sched.h>
+
+#include <future>
 
 #include "packet_io/udp/udp_sender.h"
 #include "support/loopback.h"
@@ -58,6 +61,52 @@ TEST(SocketPortsTest, OverflowCountCoversTheDatagramsOfDroppedGroMessages) {
 
   ASSERT_LT(received_count, kPacketCount);
   EXPECT_EQ(received_count + ports->read_statistics().overflow_count, kPacketCount);
+}
+
+/// Fills both devices of a member. Returns the origin of each packet, in the order of reception.
+std::vector<Origin> receive_from_full_devices(std::size_t packet_count) {
+  check_system_call(unshare(CLONE_NEWNET), "unshare");
+  // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant.
+  EXPECT_EQ(std::system("set -e; ip link set lo up; for index in 1 2; do"
+                        "  ip tuntap add tun$index mode tun multi_queue;"
+                        "  ip link set tun$index txqueuelen 4096 up;"
+                        "  ip address add 192.0.2.9 peer 192.0.2.$index dev tun$index; done"),
+            0);
+  const std::unique_ptr ports = open_socket_ports(
+      {.outside = parse_endpoint("127.0.0.1:7000"),
+       .member = {{.deliver = TunDevice{"tun1"}, .upstream = TunDevice{"tun2"}}}});
+  PacketPort& port = ports->bind_worker(0);
+  // After a change of the carrier, the kernel would start the queues only asynchronously.
+  // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant.
+  EXPECT_EQ(std::system("for index in 1 2; do ip link set tun$index down;"
+                        "  ip link set tun$index up; done"),
+            0);
+  UdpSender sender(parse_address("192.0.2.9"), /*use_gso=*/false);
+  for (std::size_t index = 0; index < 2 * packet_count; ++index) {
+    const Endpoint endpoint = parse_endpoint(index % 2 == 0 ? "192.0.2.1:9" : "192.0.2.2:9");
+    std::ranges::fill(sender.append_datagram(endpoint, 8), 0);
+    sender.flush();
+  }
+  std::vector<Origin> origins;
+  for (std::size_t pass = 0; pass < packet_count; ++pass) {
+    port.wait({}, {});
+    for (FrameBatch batch; batch = port.receive_batch(), !batch.frames.empty();)
+      origins.insert(origins.end(), batch.frames.size(), batch.origin);
+  }
+  return origins;
+}
+
+TEST(SocketPortsTest, UpstreamDeviceKeepsASmallShareBesideABacklog) {
+  if (geteuid() != 0) GTEST_SKIP() << "a network namespace needs root";
+  constexpr std::size_t kCount = 3000;
+
+  const std::vector origins =
+      std::async(std::launch::async, receive_from_full_devices, kCount).get();
+
+  ASSERT_GE(origins.size(), 2 * kCount);
+  const auto count = std::ranges::count(std::span(origins).first(kCount), Origin::kUpstream);
+  EXPECT_GT(count, 0);
+  EXPECT_LT(count, kCount / 5);
 }
 
 struct SocketQueueTest : testing::Test {
