@@ -1,5 +1,6 @@
 #include "path/selection/prober.h"
 
+#include "base/rate_limiter.h"
 #include "path/selection/relay_ring.h"
 
 namespace zanmere {
@@ -16,6 +17,12 @@ constexpr Duration kFailurePollInterval = 600ms;
 constexpr Duration kMemberPollInterval = 6s;
 constexpr Duration kBorderPollInterval = 2s;
 constexpr Duration kMaxIdleProbeInterval = 8s;
+/// On overloaded hosts every answer is late. If each router then probed each member, the probes
+/// would grow with the square of an alliance's size, and sustain the overload. These limit the
+/// probes of members that no traffic requires, and the searches for any member that answers.
+constexpr RateLimit kMemberIdleProbeRate{.burst_count = 16, .interval = 1s};
+constexpr RateLimit kBorderIdleProbeRate{.burst_count = 64, .interval = 250ms};
+constexpr RateLimit kSearchRate{.burst_count = 2, .interval = 30s};
 /// A shorter delay would add a probe to most packets of a sparse channel. This one still recovers a
 /// packet within 1 s at a round trip of 200 ms.
 constexpr Duration kTailProbeDelay = 500ms;
@@ -186,19 +193,43 @@ void Prober::announce_nonce(const BatchContext& context) {
   }
 }
 
+bool Prober::admit_idle_probe(const BatchContext& context, const Neighbor& neighbor) {
+  if (!neighbor.get_route().is_member() || neighbor.get_peer().is_sibling() ||
+      (get_poll_group(neighbor).is_searching &&
+       neighbor.get_peer().state->reachability != Reachability::kUnreachable))
+    return true;
+  const RateLimit& limit = context.table.is_border() ? kBorderIdleProbeRate : kMemberIdleProbeRate;
+  return limit.take_token(idle_probe_refill_time_, context.now.boot);
+}
+
+void Prober::poll_failed_peers(const BatchContext& context) {
+  const BootTime now = context.now.boot;
+  const std::span neighbors = neighbors_.get_neighbors();
+  std::optional<std::size_t> first_refused_index;
+  for (std::size_t count = 0; count < neighbors.size(); ++count) {
+    const std::size_t index = (next_failed_peer_index_ + count) % neighbors.size();
+    Neighbor& neighbor = *neighbors[index];
+    const bool is_unready = neighbor.get_worker_count() > 0 &&
+                            (!neighbor.is_ready() || neighbor.get_health() == Health::kDown);
+    if (!neighbor.get_failure_time() && !is_unready) continue;
+    const Duration outage = now - neighbor.get_failure_time().value_or(now);
+    const Duration interval = std::clamp(outage / 4, kRouteCheckInterval, kMaxIdleProbeInterval);
+    const bool is_due = now >= neighbor.get_last_probe_time() + interval;
+    if (is_due && !admit_idle_probe(context, neighbor)) {
+      first_refused_index = first_refused_index.value_or(index);
+      continue;
+    }
+    if (needs_poll(neighbor)) advance_poll_time(now);
+    if (is_due) probe_neighbor(context, neighbor);
+  }
+  next_failed_peer_index_ = first_refused_index.value_or(0);
+}
+
 void Prober::poll_peers(const BatchContext& context) {
   const BootTime now = context.now.boot;
   if (now < next_poll_time_) return;
   next_poll_time_ = now + (context.table.is_border() ? kBorderPollInterval : kMemberPollInterval);
-  for (Neighbor* neighbor : neighbors_.get_neighbors()) {
-    const bool is_unready = neighbor->get_worker_count() > 0 &&
-                            (!neighbor->is_ready() || neighbor->get_health() == Health::kDown);
-    if (!neighbor->get_failure_time() && !is_unready) continue;
-    if (needs_poll(*neighbor)) advance_poll_time(now);
-    const Duration outage = now - neighbor->get_failure_time().value_or(now);
-    const Duration interval = std::clamp(outage / 4, kRouteCheckInterval, kMaxIdleProbeInterval);
-    if (now >= neighbor->get_last_probe_time() + interval) probe_neighbor(context, *neighbor);
-  }
+  poll_failed_peers(context);
   if (config_.worker_index != 0) return;
   if (!context.table.is_border()) {
     // A member router may withdraw from routing only while it knows that a sibling is ready.
@@ -210,28 +241,39 @@ void Prober::poll_peers(const BatchContext& context) {
   for (PollGroup& group : poll_groups_) poll_group(context, group);
 }
 
-// One peer, chosen round-robin, is enough while peers answer. Otherwise all are asked.
+// One peer, chosen round-robin, is enough while peers answer. Otherwise all borders are asked, and
+// then all members.
 void Prober::poll_group(const BatchContext& context, PollGroup& group) {
   const std::span neighbors = neighbors_.get_neighbors();
   const bool was_silent = group.is_silent;
   // A member keeps no state for idle members, unless it has no borders to ask.
-  const bool skips_members = !was_silent && !context.table.is_border() &&
-                             std::ranges::any_of(neighbors, [&](const Neighbor* neighbor) {
-                               return &get_poll_group(*neighbor) == &group &&
-                                      !neighbor->get_route().is_member() &&
-                                      !neighbor->get_failure_time();
-                             });
+  const bool skips_members =
+      !context.table.is_border() && std::ranges::any_of(neighbors, [&](const Neighbor* neighbor) {
+        return &get_poll_group(*neighbor) == &group && !neighbor->get_route().is_member() &&
+               !neighbor->get_failure_time();
+      });
+  // A search decides the readiness, so a router that is unready for another reason needs none.
+  if (was_silent && !skips_members && !group.is_searching && context.is_ready)
+    group.is_searching = kSearchRate.take_token(group.search_refill_time, context.now.boot);
   bool has_peers = false;
+  std::optional<std::size_t> first_refused_index;
   for (std::size_t count = 0; count < neighbors.size(); ++count) {
     Neighbor& neighbor = *neighbors[group.next_peer_index++ % neighbors.size()];
     if (&get_poll_group(neighbor) != &group) continue;
     has_peers = true;
-    if (!was_silent &&
-        (neighbor.get_failure_time() || (skips_members && neighbor.get_route().is_member())))
+    if ((!was_silent && neighbor.get_failure_time()) ||
+        (skips_members && neighbor.get_route().is_member() && !neighbor.get_peer().is_sibling()))
       continue;
-    if (neighbor.get_last_probe_time() != context.now.boot) probe_neighbor(context, neighbor);
+    if (neighbor.get_last_probe_time() != context.now.boot) {
+      if (was_silent && !admit_idle_probe(context, neighbor)) {
+        first_refused_index = first_refused_index.value_or(group.next_peer_index - 1);
+        continue;
+      }
+      probe_neighbor(context, neighbor);
+    }
     if (!was_silent) break;
   }
+  group.next_peer_index = first_refused_index.value_or(group.next_peer_index);
   group.is_silent = has_peers;
   if (was_silent && has_peers) advance_poll_time(context.now.boot);
 }

@@ -43,7 +43,8 @@ class Prober {
   /// Must be called when a peer fails, so that it is soon known whether it is unreachable.
   void advance_poll_time(BootTime now) noexcept;
   void record_answer(const Neighbor& neighbor) noexcept {
-    get_poll_group(neighbor).is_silent = false;
+    PollGroup& group = get_poll_group(neighbor);
+    group.is_silent = group.is_searching = false;
   }
 
  private:
@@ -52,6 +53,9 @@ class Prober {
     std::size_t next_peer_index = 0;
     /// No peer of the group has answered since the previous poll.
     bool is_silent = false;
+    /// All members of the group are probed, until a peer answers or all are unreachable.
+    bool is_searching = false;
+    BootTime search_refill_time;
   };
 
   void update_route(const BatchContext& context, Route& route);
@@ -62,6 +66,10 @@ class Prober {
   void probe_paths(const BatchContext& context, Channel& channel, PathMask paths,
                    std::optional<std::uint16_t> size = std::nullopt);
   void poll_group(const BatchContext& context, PollGroup& group);
+  /// Probes the peers that have failed or are unready.
+  void poll_failed_peers(const BatchContext& context);
+  /// Returns whether the limits on idle members admit a probe of `neighbor`, and counts it.
+  bool admit_idle_probe(const BatchContext& context, const Neighbor& neighbor);
   [[nodiscard]] PollGroup& get_poll_group(const Neighbor& neighbor) noexcept {
     return poll_groups_[neighbor.get_peer().get_group_index()];
   }
@@ -72,6 +80,9 @@ class Prober {
   const CongestionDetector& congestion_detector_;
   std::array<PollGroup, kPeerGroupCount> poll_groups_;
   BootTime next_poll_time_;
+  /// The token bucket of `admit_idle_probe`, and the peer that has the next token.
+  BootTime idle_probe_refill_time_;
+  std::size_t next_failed_peer_index_ = 0;
   /// The serial number of the table, and the nonce, at the last call of `announce_nonce`.
   std::pair<std::uint64_t, ReceiverNonce> announced_version_;
 };

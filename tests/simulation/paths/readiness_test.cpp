@@ -71,5 +71,19 @@ TEST(ReadinessTest, BorderStaysReadyWhileItsStarvedMemberSendsButAnswersNothingF
   EXPECT_EQ(count_unready_checks(get_delay), 0);
 }
 
+TEST(ReadinessTest, LateAnswersDoNotMakeIdleMembersProbeEachOtherContinually) {
+  constexpr std::size_t kOtherMemberCount = 30;
+  PathNetwork network(0, {.other_member_count = kOtherMemberCount});
+  network.scheduler.run_for(10s);
+  std::size_t datagram_count = 0;
+  network.faults.emplace_back([&](Transmission& sent) {
+    // All hosts are overloaded, so each datagram waits for its receiver's CPU.
+    sent.delays = {network.scheduler.draw_duration(200ms, 3s)};
+    datagram_count += sent.sender.stage == 0;
+  });
+  network.scheduler.run_for(60s);
+  EXPECT_LT(datagram_count / 60 / (kOtherMemberCount + 1), 30U) << "datagrams/s of each member";
+}
+
 }  // namespace
 }  // namespace zanmere::simulation
