@@ -152,7 +152,7 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
     } else if (const auto* chunk_request = std::get_if<ChunkRequest>(&message)) {
       watches_.handle_chunk_request(connection, client.key, client.watch, *chunk_request, now.boot);
     } else if (const auto* position = std::get_if<PositionReport>(&message)) {
-      position_probe_.handle_report(*position);
+      position_probe_.handle_report(*position, now.boot);
     } else if (auto* receipt_request = std::get_if<ReceiptRequest>(&message)) {
       client.receipt = {std::move(*receipt_request)};
     } else if (const auto* succession = std::get_if<Succession>(&message)) {
@@ -197,7 +197,7 @@ BootTime Replica::poll_services(Instant now) {
   update_leadership();
   mesh_.report_leases(now.boot);
   deadline = std::min({deadline, propose_certificates(now.boot), parent_.poll(now.boot),
-                       reports_.poll(now.boot), watches_.poll(term_, now.boot),
+                       reports_.poll(now.boot), watches_.poll(term_, count_requests(), now.boot),
                        transitions_.poll(term_, now), position_probe_.poll(now.boot)});
   deadline = std::min(deadline, context_.traffic_probe.poll(context_, now.boot));
   deadline = std::min(deadline, context_.health_probe.poll(now.boot));
@@ -355,6 +355,12 @@ std::optional<Revocation> Replica::find_revocation(const PublicKey& key) const {
   return Revocation{state.version,
                     find_by(state.participants, &Participant::id, revoked->participant) == nullptr,
                     revoked->has_left};
+}
+
+std::size_t Replica::count_requests() const {
+  return std::ranges::count_if(clients_, [](const auto& entry) {
+    return !std::holds_alternative<std::monostate>(entry.second.request.phase);
+  });
 }
 
 std::map<PublicKey, Version> Replica::list_watchers() const {

@@ -14,7 +14,7 @@
 
 namespace zanmere {
 
-constexpr KeyLimits kAdministratorKeyLimits{.max_connection_count = 512};
+constexpr KeyLimits kAdministratorKeyLimits{.max_connection_count = 2048};
 
 struct ReplicaStatus {
   ConsensusStatus consensus;
@@ -103,6 +103,7 @@ class Replica final : public ControlNode, private ConsensusHost {
   void complete_reads(std::uint64_t read_id) override;
 
   BootTime poll_services(Instant now);
+  [[nodiscard]] std::size_t count_requests() const;
   [[nodiscard]] std::string get_unready_reason() const;
   [[nodiscard]] std::optional<Revocation> find_revocation(const PublicKey& key) const;
   void dispatch_message(ConnectionId connection, Client& client, ByteView bytes, Instant now);

@@ -5,9 +5,22 @@
 #include "ledger/progress/witness_sets.h"
 
 namespace zanmere {
+namespace {
 
 /// Renewals share one linearizable read per interval, whatever the size of the alliance.
 constexpr std::chrono::milliseconds kRenewalRoundInterval{250};
+constexpr Duration kBatchIntervalPerRequest = std::chrono::milliseconds(25);
+constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(400);
+
+/// Each published state costs CPU time at every router and child, so the revisions of concurrent
+/// requests are published together. The consecutive requests of one client never wait.
+Duration compute_batch_interval(std::size_t request_count) {
+  const auto further_count =
+      std::max<Duration::rep>(static_cast<Duration::rep>(request_count) - 1, 0);
+  return std::min(further_count * kBatchIntervalPerRequest, kMaxBatchInterval);
+}
+
+}  // namespace
 
 void WatchService::handle_message(const PublicKey& client_key, WatchSession& session,
                                   const Message& message, BootTime now) {
@@ -81,9 +94,15 @@ void WatchService::handle_leadership_loss(ConnectionId connection, WatchSession&
   if (session.feed.version) context_.send_message(connection, context_.redirect);
 }
 
-void WatchService::publish_state() {
+BootTime WatchService::publish_state(std::size_t request_count, BootTime now) {
   const SignedStatePointer& state = context_.certifier.get_state();
-  if (state == publisher_.get_state()) return;
+  if (state == publisher_.get_state()) return BootTime::max();
+  const BootTime due_time = publication_time_ + compute_batch_interval(request_count);
+  // Confirmations and grants require that the published state has every confirmed revision.
+  if (now < due_time &&
+      publisher_.get_certificate().version.revision >= context_.ledger.confirmed_revision)
+    return due_time;
+  publication_time_ = now;
   publisher_.set_state(state, kReplicaHistoryLength);
   const auto previous_requests = std::exchange(applied_requests_, {});
   for (const Participant& child : state->state.participants) {
@@ -93,6 +112,7 @@ void WatchService::publish_state() {
     if (request.request_version != child.request_version)
       request = {child.request_version, state->state.version.revision};
   }
+  return BootTime::max();
 }
 
 void WatchService::publish_confirmed_state() {
@@ -194,8 +214,8 @@ void WatchService::detect_lost_history(std::uint64_t term) {
       (history_check_ && history_check_->read_id <= context_.completed_read_id);
 }
 
-BootTime WatchService::poll(std::uint64_t term, BootTime now) {
-  publish_state();
+BootTime WatchService::poll(std::uint64_t term, std::size_t request_count, BootTime now) {
+  const BootTime batch_time = publish_state(request_count, now);
   publish_confirmed_state();
   detect_lost_history(term);
   round_read_id_.reset();
@@ -203,7 +223,7 @@ BootTime WatchService::poll(std::uint64_t term, BootTime now) {
     round_read_id_ = context_.consensus.request_read();
     next_round_time_ = now + kRenewalRoundInterval;
   }
-  return std::min({propose_progress(term, now), publisher_.poll(now),
+  return std::min({batch_time, propose_progress(term, now), publisher_.poll(now),
                    has_deferred_leases_ ? next_round_time_ : BootTime::max()});
 }
 

@@ -57,13 +57,15 @@ class WatchService {
                      WatchSession& session, Instant now);
   /// Starts the proposals and reads that are due, and returns the time of the next timeout. The
   /// caller then serves every session, before it handles another message.
-  BootTime poll(std::uint64_t term, BootTime now);
+  /// `request_count` is the number of administrators' requests in progress.
+  BootTime poll(std::uint64_t term, std::size_t request_count, BootTime now);
 
  private:
   void record_acknowledgement(const PublicKey& client_key, WatchSession& session,
                               const Acknowledgement& acknowledgement);
   BootTime propose_progress(std::uint64_t term, BootTime now);
-  void publish_state();
+  /// Returns the time at which a state that waits for its batch is due.
+  BootTime publish_state(std::size_t request_count, BootTime now);
   void detect_lost_history(std::uint64_t term);
   [[nodiscard]] bool may_send_grant(ParticipantId child) const;
   void publish_confirmed_state();
@@ -86,6 +88,7 @@ class WatchService {
   ReplicaContext& context_;
   std::optional<HistoryCheck> history_check_;
   StatePublisher publisher_;
+  BootTime publication_time_ = BootTime::min();
   StatePublisher confirmed_publisher_{context_.transport};
   /// The state that `confirmed_publisher_` gets once it is confirmed.
   SignedStatePointer next_confirmed_state_;
