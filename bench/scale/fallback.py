@@ -1,6 +1,7 @@
 """Measures the control plane's cost without a registry, and its recovery from a lack of CPU time.
 
-It needs root. Its busy loops run on all of its CPUs, so confine it with `taskset`.
+`recovery` needs root. It runs the nodes and its busy loops on --node-cpus, and needs another CPU.
+Use a machine of its own and a TMPDIR in memory, because starved processes block a file system.
 """
 
 import argparse
@@ -72,6 +73,7 @@ def measure_recovery(lab: Lab, shape: str, loop_count: int) -> None:
             loop = stack.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"],
                                                         start_new_session=True))
             stack.callback(loop.kill)
+            os.sched_setaffinity(loop.pid, os.sched_getaffinity(nodes[0]["pid"]))
             # The kernel divides the CPU among sessions, and each node has its own.
             Path(f"/proc/{loop.pid}/autogroup").write_text("-20")
         time.sleep(STARVATION_DURATION_S)
@@ -91,13 +93,15 @@ def measure_recovery(lab: Lab, shape: str, loop_count: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurement", choices=["cost", "recovery"])
-    parser.add_argument("--shape", default="2x10x50", help="of the lab for `recovery`")
+    parser.add_argument("--shape", default="1x12x50", help="of the lab for `recovery`")
     parser.add_argument("--loops", type=int, default=200, help="the number of busy loops")
+    parser.add_argument("--node-cpus", default="0", metavar="LIST", help="for `recovery`")
     options = parser.parse_args()
     with open_temporary_lab() as lab:
         if options.measurement == "cost":
             measure_cost(lab)
         else:
+            lab.node_cpus = options.node_cpus
             measure_recovery(lab, options.shape, options.loops)
 
 

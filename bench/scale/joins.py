@@ -8,14 +8,13 @@ import argparse
 import contextlib
 import ipaddress
 import os
-import resource
 import signal
 import socket
 import struct
 import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import PurePosixPath
 
@@ -28,6 +27,9 @@ FIRST_PORT = 2000
 PORTS_PER_ROUTER = 5
 PROBE_INTERVAL_S = 0.1
 TIMEOUT_S = 60
+# One interpreter cannot start thousands of commands at once.
+JOINS_PER_PROCESS = 25
+START_DELAY_S = 2
 DELIVERY_PHASE = "first packet delivered"
 
 
@@ -40,7 +42,7 @@ class Join:
     prefix: str
     # The monotonic time at which each phase has ended.
     times: dict[str, float] = field(default_factory=dict)
-    processes: list[subprocess.Popen[str]] = field(default_factory=list)
+    router_pid: int | None = None
 
 
 def provision_router(lab: Lab, join: Join) -> None:
@@ -59,14 +61,15 @@ def provision_router(lab: Lab, join: Join) -> None:
         f'[member]\n{inside=}\n{deliver=}\n{upstream=}\n')
 
 
-def save_change(lab: Lab, join: Join, alliance: PurePosixPath, *arguments: object) -> bool:
-    """Starts a command, and returns whether its change is saved. The command keeps running."""
+def save_change(lab: Lab, join: Join, commands: list[subprocess.Popen[str]],
+                alliance: PurePosixPath, *arguments: object) -> bool:
+    """Appends a running command to `commands`, and returns whether its change is saved."""
     descriptor = lab.directory / f"alliances{alliance}" / "_alliance.toml"
     process = subprocess.Popen(
         list(map(str, [PROGRAM, "--descriptor", descriptor, "--identity",
                        lab.directory / "administrator", *arguments, "--timeout", TIMEOUT_S])),
         stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
-    join.processes.append(process)
+    commands.append(process)
     assert process.stderr
     line = process.stderr.readline()
     if "saved as revision" not in line and process.wait() != 0:
@@ -76,49 +79,55 @@ def save_change(lab: Lab, join: Join, alliance: PurePosixPath, *arguments: objec
     return True
 
 
-def run_join(lab: Lab, join: Join, routers: contextlib.ExitStack) -> None:
+def run_join(lab: Lab, join: Join, start_time: float) -> None:
+    time.sleep(max(0, start_time - time.monotonic()))
+    commands: list[subprocess.Popen[str]] = []
     directory = lab.directory / "joins" / join.name
     children = [*reversed(join.region.parents), join.region][1:]
-    if not all(save_change(lab, join, child.parent, "prefix", "add", child.name, join.prefix)
-               for child in children):
+    if not all(save_change(lab, join, commands, child.parent, "prefix", "add", child.name,
+                           join.prefix) for child in children):
         return
-    if not save_change(lab, join, join.region, "member", "add", join.name, "--router",
+    if not save_change(lab, join, commands, join.region, "member", "add", join.name, "--router",
                        directory / "public.toml", "--prefix", join.prefix):
         return
     with open(directory / "node.log", "w") as log:
-        router = routers.enter_context(subprocess.Popen(
-            [PROGRAM, "router", "run", directory / "config.toml"], stdout=log, stderr=log,
-            start_new_session=True))
-    routers.callback(router.kill)
-    for process in join.processes:
+        join.router_pid = subprocess.Popen([PROGRAM, "router", "run", directory / "config.toml"],
+                                           stdout=log, stderr=log, start_new_session=True).pid
+    for process in commands:
         process.communicate()
-    if not any(process.returncode for process in join.processes):
+    if not any(process.returncode for process in commands):
         join.times["all commands complete"] = time.monotonic()
 
 
-def build_probe(source: str, destination: str, index: int) -> bytes:
+def run_joins(lab: Lab, joins: list[Join], start_time: float) -> list[Join]:
+    with ThreadPoolExecutor(len(joins)) as executor:
+        list(executor.map(lambda join: run_join(lab, join, start_time), joins))
+    return joins
+
+
+def build_probe(source: str, destination: str) -> bytes:
     addresses = (ipaddress.ip_network(prefix)[1].packed for prefix in (source, destination))
-    return struct.pack("!BBHIBBH4s4sHHHHI", 0x45, 0, 32, 0, 64, socket.IPPROTO_UDP, 0, *addresses,
-                       40000, 9, 12, 0, index)
+    return struct.pack("!BBHIBBH4s4sHHHH", 0x45, 0, 28, 0, 64, socket.IPPROTO_UDP, 0, *addresses,
+                       40000, 9, 8, 0)
 
 
 def await_deliveries(joins: list[Join], destination: Node) -> None:
     """Sends a packet from each new member to `destination` until one has arrived."""
     prefix = next(prefix for prefix in destination["prefixes"] if "." in prefix)
-    probes = [build_probe(join.prefix, prefix, index) for index, join in enumerate(joins)]
+    probes = {build_probe(join.prefix, prefix): join for join in joins}
     host, port = destination["deliver"].split(":")
     deadline = time.monotonic() + TIMEOUT_S
     with socket.socket(type=socket.SOCK_DGRAM) as endpoint:
         endpoint.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
         endpoint.bind((host, int(port)))
         while time.monotonic() < deadline and any(DELIVERY_PHASE not in j.times for j in joins):
-            for join, probe in zip(joins, probes):
+            for probe, join in probes.items():
                 if DELIVERY_PHASE not in join.times:
                     endpoint.sendto(probe, (join.host, join.port + 2))
             time.sleep(PROBE_INTERVAL_S)
             with contextlib.suppress(BlockingIOError):
                 while packet := endpoint.recv(64, socket.MSG_DONTWAIT):
-                    joins[probes.index(packet)].times.setdefault(DELIVERY_PHASE, time.monotonic())
+                    probes[packet].times.setdefault(DELIVERY_PHASE, time.monotonic())
 
 
 def pause_routers(nodes: list[Node], region: PurePosixPath, interval_s: float) -> None:
@@ -145,8 +154,7 @@ def main() -> None:
     parser.add_argument("--pause-interval", type=float, metavar="SECONDS",
                         help="pause a router at each level, this far apart")
     options, up_options = parser.parse_known_args()
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with open_temporary_lab() as lab, contextlib.ExitStack() as routers:
+    with open_temporary_lab() as lab:
         lab.run("up", *up_options)
         nodes = list(lab.fetch_nodes().values())
         members = [node for node in nodes if node["kind"] == "member"]
@@ -156,15 +164,20 @@ def main() -> None:
                       allocate_new_block()) for index in range(options.count)]
         for join in joins:
             provision_router(lab, join)
-        if options.pause_interval is not None:
-            threading.Thread(target=pause_routers,
-                             args=(nodes, regions[0], options.pause_interval)).start()
-        start_time = time.monotonic()
-        with ThreadPoolExecutor(len(joins) + 1) as executor:
-            futures = [executor.submit(await_deliveries, joins, members[-1]),
-                       *(executor.submit(run_join, lab, join, routers) for join in joins)]
-        for future in futures:
-            future.result()
+        first_indexes = range(0, len(joins), JOINS_PER_PROCESS)
+        start_time = time.monotonic() + START_DELAY_S
+        with ProcessPoolExecutor(len(first_indexes)) as executor:
+            futures = [executor.submit(run_joins, lab, joins[index:index + JOINS_PER_PROCESS],
+                                       start_time) for index in first_indexes]
+            time.sleep(max(0, start_time - time.monotonic()))
+            if options.pause_interval is not None:
+                threading.Thread(target=pause_routers,
+                                 args=(nodes, regions[0], options.pause_interval)).start()
+            await_deliveries(joins, members[-1])
+            for join, result in zip(joins, (r for future in futures for r in future.result())):
+                join.times = result.times | join.times
+                if result.router_pid:
+                    os.kill(result.router_pid, signal.SIGKILL)
         print_phases(joins, start_time)
 
 
