@@ -51,6 +51,43 @@ class RandomSchedule : TestGroup {
     return committed_state.size();
   }
 
+  /// Changes a fault at the moments at which a pair's message is sent, and delivers some of those
+  /// messages only after later faults. Returns the number of restarts under a promise.
+  std::size_t run_pair_faults() {
+    may_pair = true;
+    start_new_group();
+    is_deliverable = [&](const Envelope& envelope) {
+      if (is_cut_[envelope.sender][envelope.receiver]) return false;
+      if (!concerns_pair(envelope.message) || random() % 8 != 0) return true;
+      is_step_interrupted_ = true;
+      if (random() % 2 == 0) return true;
+      withheld_messages_.push_back(envelope);
+      return false;
+    };
+    std::size_t restart_count = 0;
+    for (int step = 0; step < kStepCount; ++step) {
+      const std::size_t slot = random() % kReplicaCount;
+      if (random() % 4 == 0) backups_[slot] = nodes[slot].store.log;
+      if (random() % 2 == 0) change_links();
+      for (const Node& node : nodes) {
+        const auto promising_slot = get_status(node.slot).promising_slot;
+        if (!promising_slot || random() % 3 != 0) continue;
+        restart_with_any_disk(*promising_slot);
+        ++restart_count;
+      }
+      if (random() % 8 == 0) restart_with_any_disk(slot);
+      while (!withheld_messages_.empty() && random() % 2 == 0) {
+        std::swap(withheld_messages_.back(),
+                  withheld_messages_[random() % withheld_messages_.size()]);
+        const Envelope envelope = withheld_messages_.back();
+        withheld_messages_.pop_back();
+        inject_message(envelope);
+      }
+      run_pair_step();
+    }
+    return restart_count;
+  }
+
   void expect_convergence() {
     restore_network();
     choose_delay = [] { return 1ms; };
@@ -63,6 +100,43 @@ class RandomSchedule : TestGroup {
   }
 
  private:
+  static bool concerns_pair(const PeerMessage& message) {
+    const auto* reply = std::get_if<GateReply>(&message.body);
+    return (reply != nullptr && reply->holds_promise) ||
+           std::holds_alternative<PairPromise>(message.body) ||
+           std::holds_alternative<ReleaseRequest>(message.body) ||
+           std::holds_alternative<ReleaseReply>(message.body);
+  }
+
+  /// Isolates one replica, cuts one pair apart, or cuts random directions.
+  void change_links() {
+    const std::size_t pattern = random() % 6;
+    const std::size_t slot = random() % kReplicaCount;
+    for (std::size_t sender = 0; sender < kReplicaCount; ++sender) {
+      for (const std::size_t receiver : get_peer_slots(sender)) {
+        const bool has_slot = sender == slot || receiver == slot;
+        is_cut_[sender][receiver] =
+            pattern < 4 ? has_slot : (pattern == 4 ? !has_slot : random() % 3 == 0);
+      }
+    }
+  }
+
+  void restart_with_any_disk(std::size_t slot) {
+    if (random() % 4 == 0) return start_replica(slot);
+    replace_disk(slot, random() % 3 == 0 ? DiskImage() : backups_[slot]);
+  }
+
+  void run_pair_step() {
+    constexpr std::array kDurations{2ms, 300ms, 3'000ms, 6'000ms, 33'000ms, 33'000ms};
+    const BootTime end_time = now + kDurations[random() % kDurations.size()];
+    for (is_step_interrupted_ = false; now < end_time && !is_step_interrupted_;) {
+      for (const Node& node : nodes) {
+        if (get_status(node.slot).is_leader) submit_requests(node.slot);
+      }
+      run_until([&] { return is_step_interrupted_; }, std::min<Duration>(end_time - now, 3s));
+    }
+  }
+
   void submit_requests(std::size_t slot) {
     request_read(slot);
     for (auto count = random() % 4; count > 0; --count) {
@@ -134,6 +208,8 @@ class RandomSchedule : TestGroup {
   std::size_t isolated_slot_ = kReplicaCount;
   std::array<bool, kReplicaCount> was_gated_{};
   std::size_t paired_restart_count_ = 0;
+  std::vector<Envelope> withheld_messages_;
+  bool is_step_interrupted_ = false;
 };
 
 /// The parameter says whether writes take time.
@@ -168,6 +244,20 @@ TEST_P(ConsensusRandomTest, LosesNothingWhilePairsFormAndEnd) {
     paired_restart_count += schedule.get_paired_restart_count();
   }
   EXPECT_GT(paired_restart_count, kPairScheduleCount / 2);
+}
+
+TEST_P(ConsensusRandomTest, LosesNothingUnderFaultsAtEachMessageOfAPair) {
+  constexpr std::uint64_t kPairScheduleCount = 5;
+  const std::uint64_t first_seed = kPairScheduleCount * GTEST_FLAG_GET(random_seed);
+  std::size_t restart_count = 0;
+  for (std::uint64_t index = 0; index < kPairScheduleCount && !HasFailure(); ++index) {
+    SCOPED_TRACE("seed=" + std::to_string(first_seed + index));
+    RandomSchedule schedule(first_seed + index);
+    if (GetParam()) schedule.delay_writes();
+    EXPECT_NO_THROW(restart_count += schedule.run_pair_faults());
+    EXPECT_NO_THROW(schedule.expect_convergence());
+  }
+  EXPECT_GT(restart_count, 5 * kPairScheduleCount);
 }
 
 }  // namespace
