@@ -35,9 +35,12 @@ std::optional<Owner> find_requester(const SignalContext& context, const Peer& se
 
 bool owns_destinations(const SignalContext& context, Side side, ParticipantId id,
                        const FilterRule& rule) {
-  const AllianceState& state = context.snapshot.table->get_states().at(side)->state;
-  const Participant* participant = state.find_participant(id);
-  return participant != nullptr && is_sole_owner(state, *participant, rule.get_destinations());
+  const ForwardingTable& table = *context.snapshot.table;
+  return std::ranges::any_of(table.get_addresses().get_owners(), [&](const Owner& owner) {
+    return owner.side == side && owner.participant->id == id &&
+           is_sole_owner(table.get_states().at(side)->state, *owner.participant,
+                         rule.get_destinations());
+  });
 }
 
 }  // namespace
@@ -99,8 +102,8 @@ void FilterAgent::handle_update(const SignalContext& context, const Peer& sender
   if (!owner) throw InputError("a rule has no requester");
   const Requester requester{owner->side, owner->participant->id};
   auto position = entries_.find(notice.rule);
-  if (position != entries_.end() && position->second.requester != requester)
-    throw InputError("a rule has another requester");
+  // Only a rule's first requester can renew or withdraw it.
+  if (position != entries_.end() && position->second.requester != requester) return;
   if (notice.lifetime_ms == 0) {
     if (position != entries_.end()) remove_entry(context, position);
     return;

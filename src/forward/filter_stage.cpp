@@ -7,30 +7,23 @@ namespace {
 
 constexpr Duration kReportInterval = std::chrono::milliseconds(100);
 
-bool is_member_traffic(const Rules& rules, Origin origin, ByteView bytes,
-                       const PacketGroup::Details& details, PacketLabels labels) {
-  if (details.is_tagged()) {
-    // A returned packet has passed this stage before.
-    return !details.stamp.is_returning() &&
-           (rules.find_ordinary_receiver(details.sender_owner, labels) != kNoOwner ||
-            rules.classify_tagged_packet(details.sender_owner, bytes, labels, details.stamp)
-                    .action != Action::kDrop);
-  }
+bool needs_tag(const Rules& rules, Origin origin, ByteView packet, PacketLabels labels) {
   if (origin == Origin::kHostOutput)
-    return rules.classify_host_output(bytes, labels).action == Action::kTag;
-  return origin == Origin::kInside &&
-         (rules.find_ordinary_receiver(kOwnParticipant, labels) < kNoOwner ||
-          rules.classify_inside_packet(bytes, labels).action == Action::kTag);
+    return rules.classify_host_output(packet, labels).action == Action::kTag;
+  return rules.find_ordinary_receiver(kOwnParticipant, labels) < kNoOwner ||
+         rules.classify_inside_packet(packet, labels).action == Action::kTag;
 }
 
 }  // namespace
 
 [[gnu::flatten]] void FilterStage::find_matches(const BatchContext& context,
-                                                const FilterTable& filters,
+                                                const FilterTable& filters, Origin origin,
                                                 const PacketGroup& packets) {
+  const bool is_from_own_network = origin == Origin::kInside || origin == Origin::kHostOutput;
   matches_.clear();
   matching_packets_.clear();
   for (std::size_t index = 0; index < packets.get_count(); ++index) {
+    if (!is_from_own_network && !packets.details[index].is_tagged()) continue;
     const ByteView bytes = packets.bytes[index];
     const std::span candidates = filters.find_candidates(load_destination(bytes));
     if (candidates.empty()) continue;
@@ -40,13 +33,14 @@ bool is_member_traffic(const Rules& rules, Origin origin, ByteView bytes,
       matching_packets_.append_item() = bytes;
     }
   }
+  if (!is_from_own_network) return;
   if (labels_.size() < matches_.size()) labels_.resize(matches_.size());
   context.table.get_addresses().find_labels(matching_packets_.get_items(), labels_);
 }
 
 void FilterStage::drop_matching_packets(const BatchContext& context, const FilterTable& filters,
                                         Origin origin, PacketGroup& packets) {
-  find_matches(context, filters, packets);
+  find_matches(context, filters, origin, packets);
   if (matches_.empty()) return;
   // All workers share a rule's counter, so one addition covers consecutive matches.
   std::uint64_t uncounted_count = 0;
@@ -54,7 +48,7 @@ void FilterStage::drop_matching_packets(const BatchContext& context, const Filte
     const auto [packet_index, rule] = matches_[index];
     ByteView& bytes = packets.bytes[packet_index];
     const PacketGroup::Details& details = packets.details[packet_index];
-    if (is_member_traffic(context.rules, origin, bytes, details, labels_[index])) {
+    if (details.is_tagged() || needs_tag(context.rules, origin, bytes, labels_[index])) {
       counters_.record_drop(DropReason::kFiltered, !details.is_tagged(), context.now, bytes, [&] {
         return packets.get_input_interface(origin, matches_[index].packet_index);
       });

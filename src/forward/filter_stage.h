@@ -14,8 +14,8 @@ class FilterStage {
   FilterStage(std::size_t worker_index, ForwardingCounters& counters)
       : worker_index_(worker_index), counters_(counters) {}
 
-  /// Removes from `packets` those that match a rule, and that the forwarding rules
-  /// would tag, or deliver from a tagged datagram. Any other packet keeps its own verdict.
+  /// Removes from `packets` those that match a rule, and that have a tag or would get one. Nothing
+  /// that a peer controls, such as a flag of the stamp, exempts a packet.
   void drop_matching_packets(const BatchContext& context, const FilterTable& filters, Origin origin,
                              PacketGroup& packets);
 
@@ -25,8 +25,8 @@ class FilterStage {
     InstalledRule* rule;
   };
 
-  /// Fills the three lists.
-  void find_matches(const BatchContext& context, const FilterTable& filters,
+  /// Fills the three lists. Only packets from the own network get labels.
+  void find_matches(const BatchContext& context, const FilterTable& filters, Origin origin,
                     const PacketGroup& packets);
   /// Tells the control thread about `sender`, at a limited rate.
   void report_match(const FilterTable& filters, BootTime now, std::uint64_t rule_id,
