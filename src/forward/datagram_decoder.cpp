@@ -269,7 +269,7 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
   if (!acknowledgement.empty()) [[unlikely]] {
     // An acknowledgement of another stream can be a replay, with the nonce of an earlier process.
     if (paths_.handle_acknowledgement(context, *record.sender, header.get_timestamp(),
-                                      *parse_acknowledgement(acknowledgement)))
+                                      acknowledgement))
       paths_.record_nonce(*record.sender, find_nonce(acknowledgement));
   } else if (header.type == DatagramType::kAcknowledgement) [[unlikely]] {
     paths_.record_nonce(*record.sender, find_nonce(payload.get_bytes()));

@@ -62,14 +62,15 @@ class PathManager {
                                 const TagHeader& header, BootTime now) {
     monitor_.schedule_acknowledgement(channel, stream, header, now);
   }
-  /// Returns whether it acknowledges a channel's stream.
+  /// `records` start with a valid acknowledgement. Returns whether it is about a channel's stream.
   bool handle_acknowledgement(const BatchContext& context, Neighbor& sender, WallTime timestamp,
-                              StreamAcknowledgement acknowledgement) {
+                              ByteView records) {
+    StreamAcknowledgement acknowledgement = *parse_acknowledgement(records);
     acknowledgement.header.stream_id = ClassStreams::remove_class(
         acknowledgement.header.stream_id, sender.get_acknowledgement_stream_number());
     const std::uint8_t worker_count = sender.get_worker_count();
-    const bool has_channel =
-        monitor_.handle_acknowledgement(context, sender, timestamp, acknowledgement);
+    const bool has_channel = monitor_.handle_acknowledgement(
+        context, sender, timestamp, acknowledgement, find_arrival_rate(records));
     if (sender.get_worker_count() != worker_count) writer_.invalidate_header_templates();
     return has_channel;
   }

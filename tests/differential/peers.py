@@ -70,7 +70,10 @@ class ReceivingPeer:
         assert None not in results, f"payload={payload.hex()} is malformed"
         packets = [packet for result in results for packet in result]
         assert packets or payloads.starts_with_part(payload), f"{payload=} has no packets"
-        assert {payloads.get_traffic_class(packet) for _, packet in packets} <= {traffic_class}
+        for stamp, packet in packets:
+            # A packet that was lost twice is resent with its ECN bits alone.
+            masks = (0xff, 3) if stamp & protocol.RESENT else (0xff,)
+            assert traffic_class in [payloads.get_traffic_class(packet) & mask for mask in masks]
         return packets
 
     def build_acknowledgements(self):

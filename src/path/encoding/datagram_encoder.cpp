@@ -151,7 +151,7 @@ void DatagramEncoder::add_poll(const BatchContext& context, Channel& channel, un
 
 void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& channel,
                                           IncomingStream& stream, AcknowledgementHeader header,
-                                          unsigned path_rotation) {
+                                          unsigned path_rotation, ByteView records) {
   header.is_ready =
       context.is_ready ? 1 + counters_.utilization.get_percentage(context.now.boot) : 0;
   header.worker_count = config_.worker_count;
@@ -168,10 +168,13 @@ void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& 
   // These optional records follow the acknowledgement record in each datagram.
   const ByteView trailer = channel.neighbor.get_peer().uses_nonces ? nonce.get_bytes() : ByteView();
   while (const std::size_t size = measure_record(ByteView(acknowledgements_).subspan(offset))) {
-    acknowledgements_.insert(acknowledgements_.begin() + offset + size, trailer.begin(),
-                             trailer.end());
-    add_datagram(channel, DatagramType::kAcknowledgement, path_index, size + trailer.size());
-    offset += size + trailer.size();
+    std::size_t end = offset + size;
+    for (const ByteView bytes : {trailer, records}) {
+      acknowledgements_.insert(acknowledgements_.begin() + end, bytes.begin(), bytes.end());
+      end += bytes.size();
+    }
+    add_datagram(channel, DatagramType::kAcknowledgement, path_index, end - offset);
+    offset = end;
   }
   if (bundler_.is_full()) send_batch(context);
 }

@@ -61,9 +61,9 @@ class DatagramEncoder {
   /// Sends optional `records` in the same way.
   void add_records(const BatchContext& context, Channel& channel, ByteView records);
   /// `channel` must record no datagram before `send_batch`. `header` needs only its
-  /// `retention_time`, `sibling_report` and `is_congested`.
+  /// `retention_time`, `sibling_report` and `is_congested`. Optional `records` follow it.
   void add_acknowledgement(const BatchContext& context, Channel& channel, IncomingStream& stream,
-                           AcknowledgementHeader header, unsigned path_rotation);
+                           AcknowledgementHeader header, unsigned path_rotation, ByteView records);
 
   void send_batch(const BatchContext& context);
 

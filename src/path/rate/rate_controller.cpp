@@ -27,12 +27,17 @@ constexpr Duration kBurstInterval = 500us;
 constexpr double kBurstTime = 0.005;
 /// The weight of one round in the smoothed capacity and loss.
 constexpr double kRoundWeight = 0.25;
+/// That of a round in which a higher rate has raised the deliveries. A sender below its part thus
+/// regains it within about a second.
+constexpr double kGainWeight = 0.75;
 /// Added to the time in which a step corrects the queue, in seconds. It damps very short rounds.
 constexpr double kDampingTime = 0.02;
 /// A step that has no effect on the queue doubles in each round, from at least this value.
 constexpr double kMinStep = 1.0 / 64;
 /// The part of its deliveries that a sender gives up to find out whether that ends an overflow.
 constexpr double kDrainStep = 1.0 / 8;
+/// A sender competes once it is left with this part of its deliveries, whoever has taken the rest.
+constexpr double kMinCapacityRatio = 1.0 / 8;
 /// Smaller steps get this many rounds to end a slight loss.
 constexpr unsigned kMaxLossyRoundCount = 3;
 /// Resends repair random loss, but they multiply the loss of an overload beyond this ratio.
@@ -64,22 +69,21 @@ void RateController::expire_limit(BootTime now) noexcept {
   if (now > update_time_ + kIdleTimeout) enter_phase(Phase::kOpen, now);
 }
 
-void RateController::record_sample(const DelaySample& sample, bool has_backlog,
-                                   BootTime now) noexcept {
+void RateController::record_sample(DelaySample sample, bool has_backlog, BootTime now) noexcept {
   was_blocked_ |= has_backlog;
   if (phase_ == Phase::kCompeting && now >= end_time_ && round_count_ > 0 &&
       capacity_ >= kMinCapacity)
     start_drain(sample.peer_time, now);
+  // No stall explains a queue that has overflowed.
+  if (now < loss_time_ + 2 * kMaxDrainInterval) sample.stall_time = {};
   std::optional<Round> round = meter_.record_sample(sample, update_time_);
   if (!round) return;
 
   // A sender with much excess yields to one whose traffic nearly fits, and sooner than the
   // difference of their rates alone would make it.
-  if (const double offered_rate = measure_offered_rate(*round, now);
-      is_limited() && offered_rate > capacity_) {
-    round->target_delay -=
-        (round->target_delay - round->jitter) * (1 - capacity_ / offered_rate) / 2;
-  }
+  if (is_limited())
+    round->target_delay -= (round->target_delay - round->jitter) * measure_excess(*round, now) / 2;
+
   ++round_count_;
   queue_delay_ = round->queue_delay;
   // The margin is three standard deviations, and at least 1%.
@@ -91,13 +95,15 @@ void RateController::record_sample(const DelaySample& sample, bool has_backlog,
     change_time_ = now;
     capacity_at_change_ = std::max(capacity_, round->delivered_rate);
   }
+  const bool is_yielding = phase_ == Phase::kTracking || phase_ == Phase::kDraining;
+  peak_arrival_rate_ = std::max(is_yielding ? peak_arrival_rate_ : 0, sample.arrival_rate);
   bool has_longer_path = false;
   switch (phase_) {
     case Phase::kOpen:
       has_longer_path = detect_congestion(*round, sample.peer_time, now);
       break;
     case Phase::kTracking:
-      has_longer_path = track_capacity(*round, sample.peer_time, now);
+      has_longer_path = track_capacity(*round, sample, now);
       break;
     case Phase::kDraining:
       has_longer_path = check_drain(*round, sample.peer_time, now);
@@ -139,7 +145,7 @@ bool RateController::detect_congestion(const Round& round, WallTime peer_time,
   failure_count_ = 0;
   token_count_ = 0;
   refill_time_ = now;
-  capacity_at_change_ = capacity_ = round.delivered_rate;
+  peak_capacity_ = capacity_at_change_ = capacity_ = round.delivered_rate;
   if (is_lossy_ && capacity_ < kMinCapacity) {
     // A peer that takes hardly any packet has failed. The limit only bounds the resends to it.
     enter_phase(Phase::kCompeting, now);
@@ -154,7 +160,8 @@ bool RateController::detect_congestion(const Round& round, WallTime peer_time,
   return false;
 }
 
-bool RateController::track_capacity(const Round& round, WallTime peer_time, BootTime now) noexcept {
+bool RateController::track_capacity(const Round& round, const DelaySample& sample,
+                                    BootTime now) noexcept {
   const bool is_congested = round.has_queue() || is_lossy_;
   if (!was_blocked_ && !round.has_queue() && round.loss_ratio < 2 * kDrainStep) {
     update_random_loss(round, kRoundWeight / 2);
@@ -168,8 +175,18 @@ bool RateController::track_capacity(const Round& round, WallTime peer_time, Boot
     return false;
   }
   if (now > start_time_ + kMaxDrainInterval) failure_count_ = 0;
-  // A loss that remains below the capacity is random.
-  if (!round.has_queue() && (step_ < 0 || round.loss_ratio < random_loss_ratio_))
+  // Native TCP takes all that this sender gives up, and never lets the queue fall to the target.
+  peak_capacity_ =
+      std::max(std::min(peak_capacity_, (1 + kResendAllowance) * measure_offered_rate(round, now)),
+               capacity_);
+  if (is_congested && is_displaced(sample)) {
+    capacity_ = rate_ = peak_capacity_;
+    start_competing(round, sample.peer_time, now);
+    return false;
+  }
+  // A loss that remains below the capacity is random, and so is a slight one without a queue.
+  if (!round.has_queue() &&
+      (step_ < 0 || round.loss_ratio < random_loss_ratio_ || random_loss_ratio_ < kDrainStep / 2))
     update_random_loss(round, kRoundWeight);
   // A queue would have fallen after these reductions, unless other senders hold it at their target.
   const bool may_be_shared =
@@ -194,9 +211,13 @@ bool RateController::track_capacity(const Round& round, WallTime peer_time, Boot
   const double capacity =
       is_lower_bound ? std::max(round.delivered_rate, capacity_) : round.delivered_rate;
   const bool has_changed = is_lossy_ || step_ >= kDrainStep || 2 * capacity < capacity_;
-  capacity_ = std::lerp(capacity_, capacity, has_changed ? 1 : kRoundWeight);
+  const bool has_gained = step_ > 0 && capacity > capacity_;
+  capacity_ = std::lerp(capacity_, capacity,
+                        has_changed  ? 1
+                        : has_gained ? kGainWeight
+                                     : kRoundWeight);
   if (is_overflowing) {
-    start_drain(peer_time, now);
+    start_drain(sample.peer_time, now);
   } else {
     apply_step(step, now);
   }
@@ -232,19 +253,15 @@ bool RateController::check_drain(const Round& round, WallTime peer_time, BootTim
   if (!round.has_queue()) update_random_loss(round, kRoundWeight);
   // After two failures, the other senders drain at the same time, and cannot cause such a loss.
   const bool is_hopeless = failure_count_ >= 2 && round.loss_ratio > kMaxRandomLossRatio;
-  // The senders measure their deliveries at different times, so their rates may just fill the link.
-  const bool has_ended_loss = now > loss_time_ + kDrainTime / 2;
-  if (has_ended_loss || (!is_lossy_ && (!round.has_queue() || round.delay_change < 0))) {
+  if (!is_lossy_ && (!round.has_queue() || round.delay_change < 0)) {
     enter_phase(Phase::kTracking, now);
     apply_step(round.has_queue() ? compute_step(round) : 0, now);
   } else if (!is_hopeless && now + to_duration(round.duration / 2) < end_time_) {
-    apply_step(-kDrainStep, now);
+    // The senders have measured their deliveries at different times, so the sum can exceed the
+    // capacity by more than one step. Those with much excess give up the rest.
+    apply_step(-kDrainStep * (1 + 2 * std::pow(measure_excess(round, now), 2)), now);
   } else {
-    const Duration interval =
-        std::min(kDrainTime * (2 << std::min(failure_count_++, 8U)), kMaxDrainInterval);
-    enter_phase(Phase::kCompeting, now);
-    end_time_ = find_aligned_time(interval, kDrainTime / 4, peer_time, now);
-    apply_competing_rate(round, now);
+    start_competing(round, peer_time, now);
   }
   return false;
 }
@@ -252,6 +269,7 @@ bool RateController::check_drain(const Round& round, WallTime peer_time, BootTim
 bool RateController::compete_for_capacity(const Round& round, BootTime now) noexcept {
   capacity_ = std::lerp(capacity_, round.delivered_rate,
                         std::max(1.0 / (round_count_ + 1), kRoundWeight / 2));
+  peak_capacity_ = capacity_;
   // The delay is no full queue if this rate loses nothing, or if resends have kept up for long.
   const bool has_longer_path =
       is_delay_constant(kMinPathDelayTime, now) ||
@@ -266,8 +284,20 @@ bool RateController::compete_for_capacity(const Round& round, BootTime now) noex
   return has_longer_path;
 }
 
+bool RateController::is_displaced(const DelaySample& sample) const noexcept {
+  // The peer's arrivals hold if other members take the capacity. They also hold if most of them use
+  // other links, so a very low rate counts by itself.
+  const bool have_arrivals_fallen = sample.arrival_rate < (1 - kDrainStep) * peak_arrival_rate_;
+  return !sample.is_peer_busy &&
+         capacity_ < (have_arrivals_fallen ? 1 - kDrainStep : kMinCapacityRatio) * peak_capacity_;
+}
+
 double RateController::measure_offered_rate(const Round& round, BootTime now) const noexcept {
   return offered_cost_ / std::max(to_seconds(now - update_time_), round.duration);
+}
+
+double RateController::measure_excess(const Round& round, BootTime now) const noexcept {
+  return 1 - capacity_ / std::max({measure_offered_rate(round, now), capacity_, 1.0});
 }
 
 void RateController::update_random_loss(const Round& round, double weight) noexcept {
@@ -283,6 +313,15 @@ void RateController::enter_phase(Phase phase, BootTime now) noexcept {
   phase_ = phase;
   round_count_ = 0;
   start_time_ = now;
+}
+
+void RateController::start_competing(const Round& round, WallTime peer_time,
+                                     BootTime now) noexcept {
+  const Duration interval =
+      std::min(kDrainTime * (2 << std::min(failure_count_++, 8U)), kMaxDrainInterval);
+  enter_phase(Phase::kCompeting, now);
+  end_time_ = find_aligned_time(interval, kDrainTime / 4, peer_time, now);
+  apply_competing_rate(round, now);
 }
 
 void RateController::start_drain(WallTime peer_time, BootTime now) noexcept {

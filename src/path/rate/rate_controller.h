@@ -36,7 +36,7 @@ class RateController {
     meter_.record_deliveries(counts);
   }
   /// Follows `record_deliveries`. A limit does not end while the channel `has_backlog`.
-  void record_sample(const DelaySample& sample, bool has_backlog, BootTime now) noexcept;
+  void record_sample(DelaySample sample, bool has_backlog, BootTime now) noexcept;
   /// Must be called when the peer fails. An outage says nothing about the capacity.
   void discard_round() noexcept { meter_.discard_round(); }
   /// Ends a limit for which no round has been measured for seconds. Requires an empty backlog.
@@ -53,17 +53,22 @@ class RateController {
   /// Each of these four handles a round of one phase, and returns true if the queue delay has
   /// proved to be a longer path.
   bool detect_congestion(const Round& round, WallTime peer_time, BootTime now) noexcept;
-  bool track_capacity(const Round& round, WallTime peer_time, BootTime now) noexcept;
+  bool track_capacity(const Round& round, const DelaySample& sample, BootTime now) noexcept;
   bool check_drain(const Round& round, WallTime peer_time, BootTime now) noexcept;
   bool compete_for_capacity(const Round& round, BootTime now) noexcept;
   /// Returns by which part the next rate exceeds the capacity.
   [[nodiscard]] double compute_step(const Round& round) const noexcept;
+  /// Returns whether native traffic has taken the capacity that this sender has given up.
+  [[nodiscard]] bool is_displaced(const DelaySample& sample) const noexcept;
   [[nodiscard]] double measure_offered_rate(const Round& round, BootTime now) const noexcept;
+  /// Returns the part of the offered rate that exceeds the capacity.
+  [[nodiscard]] double measure_excess(const Round& round, BootTime now) const noexcept;
   void update_random_loss(const Round& round, double weight) noexcept;
   /// Returns whether the delay has been constant, and the loss no more than random, for `duration`.
   [[nodiscard]] bool is_delay_constant(Duration duration, BootTime now) const noexcept;
 
   void enter_phase(Phase phase, BootTime now) noexcept;
+  void start_competing(const Round& round, WallTime peer_time, BootTime now) noexcept;
   void start_drain(WallTime peer_time, BootTime now) noexcept;
   /// Sets the limit to `1 + step` times the rate that fills the capacity.
   void apply_step(double step, BootTime now) noexcept;
@@ -101,6 +106,9 @@ class RateController {
   BootTime change_time_;
   double capacity_at_change_ = 0;
   BootTime loss_time_;
+  /// The highest `capacity_` and `DelaySample::arrival_rate` since this sender last competed.
+  double peak_capacity_ = 0;
+  double peak_arrival_rate_ = 0;
 };
 
 }  // namespace zanmere

@@ -34,6 +34,10 @@ struct DelaySample {
   Duration round_trip{};
   /// The delay that waits for a CPU can cause without any overload. The target delay includes it.
   Duration stall_time{};
+  /// The peer's worker has no spare CPU time, so the queue is its own and not a link's.
+  bool is_peer_busy = false;
+  /// The cost per second that the peer receives from all its senders, or 0 if it does not say.
+  double arrival_rate = 0;
 };
 
 /// The measurements of one round. Rates are in cost per second, and times are in seconds.

@@ -39,12 +39,20 @@ OwnerIndex find_previous_owner(const BatchContext& context, Side next_side, Byte
   return source.get_users(get_other_side(next_side)).sender;
 }
 
-}  // namespace
+bool is_congested(const Channel& channel, BootTime now) {
+  const PathQuality& quality = channel.neighbor.quality;
+  return channel.is_limited() || quality.has_heavy_loss(now) ||
+         (quality.get_round_trip() &&
+          quality.get_timeout() > 2 * compute_resend_timeout(quality.get_min_rtt()));
+}
 
+/// Returns whether a member's router passes a packet to `router` only to rule out a second copy.
 bool is_passing_member_ring(const BatchContext& context, const Neighbor& router, Stamp stamp) {
   return !context.table.is_border() && router.get_route().is_sibling() &&
          stamp.get_relay_count() == 0;
 }
+
+}  // namespace
 
 void Dispatcher::dispatch_packet(const BatchContext& context, Route& route,
                                  const StampedPacket& packet) {
@@ -115,6 +123,14 @@ RouteStatus Dispatcher::gather_status(const BatchContext& context, Hop& hop,
     status.load = !channel.backlog.is_excess(hop.origin) ? ChannelLoad::kBacklogged
                   : is_overloaded                        ? ChannelLoad::kOverloaded
                                                          : ChannelLoad::kExcess;
+  }
+  // The stamp must not expire on the way to a congested sibling, because this router can deliver
+  // the packet. Without congestion, an old packet is usually a rewound copy of a delivered one.
+  if (hop.channel != nullptr && is_passing_member_ring(context, router, packet.stamp) &&
+      is_congested(*hop.channel, now)) {
+    const Duration delay =
+        now - hop.channel->backlog.find_oldest_time(now) + router.quality.get_timeout();
+    if (!is_recent(packet.stamp, context.now.wall + delay)) status.load = ChannelLoad::kOverloaded;
   }
   status.is_own_link_congested =
       congestion_detector_.is_congested(now) && context.table.is_border() &&

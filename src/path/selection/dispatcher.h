@@ -13,10 +13,6 @@ struct SkippedPacket {
   const Neighbor* sibling;
 };
 
-/// Returns whether a member's router passes a packet to `router` only to rule out a second copy.
-[[nodiscard]] bool is_passing_member_ring(const BatchContext& context, const Neighbor& router,
-                                          Stamp stamp);
-
 /// Gets each packet to a router of its next participant. It gathers the inputs of `select_action`,
 /// and carries out the action.
 ///

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 constexpr Duration kRecentReceptionTime = 60ms;
 constexpr Duration kConfirmedFailureTime = 1s;
 constexpr float kMaxWorkingLinkLossRatio = 0.1;
+constexpr float kMinBusyUtilization = 0.9;
 
 /// Longer than the interval of a busy peer's acknowledgements, and shorter than the time from the
 /// last one of a failed peer to the first timeout.
@@ -55,7 +56,8 @@ void PathMonitor::announce_readiness(BootTime now) {
 
 bool PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& neighbor,
                                          WallTime timestamp,
-                                         const StreamAcknowledgement& acknowledgement) {
+                                         const StreamAcknowledgement& acknowledgement,
+                                         double arrival_rate) {
   const Instant now = context.now;
   const AcknowledgementHeader& header = acknowledgement.header;
   neighbor.record_reception(now.boot);
@@ -80,7 +82,7 @@ bool PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
     channel->last_answer_time = now.boot;
     // The channel's deadline has changed, and the MTU search may continue.
     neighbors_.activate_channel(*channel, now.boot);
-    update_rate(*channel, header, timestamp, *progress, now);
+    update_rate(*channel, header, timestamp, arrival_rate, *progress, now);
     apply_progress(context, neighbor, header, *progress);
     const Health health = neighbor.get_health();
     if (health != previous_health || stream.get_failed_paths() != previous_failed_paths)
@@ -94,8 +96,8 @@ bool PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
 }
 
 void PathMonitor::update_rate(Channel& channel, const AcknowledgementHeader& header,
-                              WallTime timestamp, const OutgoingStream::Progress& progress,
-                              Instant now) {
+                              WallTime timestamp, double arrival_rate,
+                              const OutgoingStream::Progress& progress, Instant now) {
   channel.rate.record_deliveries(
       {progress.packet_count, compute_cost(progress.byte_count, progress.packet_count),
        progress.missing_count, compute_cost(progress.missing_size, progress.missing_count)});
@@ -105,7 +107,8 @@ void PathMonitor::update_rate(Channel& channel, const AcknowledgementHeader& hea
   if (!progress.newest_send_time || !is_valid_echo(echo, now.wall)) return;
   const bool was_limited = channel.is_limited();
   channel.rate.record_sample({*progress.newest_send_time, timestamp, timestamp - echo,
-                              now.wall - echo, stalls_.estimate_peer_stall(now.boot)},
+                              now.wall - echo, stalls_.estimate_peer_stall(now.boot),
+                              header.get_utilization() > kMinBusyUtilization, arrival_rate},
                              !channel.backlog.is_empty(), now.boot);
   if (channel.is_limited() && !was_limited) neighbors_.add_limited_channel(channel, now.boot);
 }
@@ -175,7 +178,7 @@ void PathMonitor::recompute_retention_times() noexcept {
 
 void PathMonitor::poll_channels(const BatchContext& context) {
   const BootTime now = context.now.boot;
-  stalls_.set_scheduling_delay(counters_.scheduling_delay);
+  stalls_.set_scheduling_delay(counters_.scheduling_delay, now);
   stalls_.record_expiry(next_poll_time_, now);
   if (is_border_) {
     retention_times_.cover_own_timeout(stalls_.get_min_failure_timeout(now), now);
@@ -216,6 +219,10 @@ void PathMonitor::send_acknowledgements(const BatchContext& context, Channel& ch
       .retention_time = retention_times_.get_time(sender, now),
       .sibling_report = make_sibling_report(sender, timer.get_acknowledgement_count(), now),
       .is_congested = context.table.is_border() && is_congested};
+  const ArrivalRateRecord arrival_rate = arrivals_.make_record(neighbors_.get_neighbors(), now);
+  const bool states_arrivals =
+      context.table.get_states().at(sender.get_peer().side)->state.active_version >=
+      kArrivalRateVersion;
   for (IncomingStream& stream : channel.incoming.get_streams()) {
     const bool is_due = is_announcement ? stream.get_arrival_time() != BootTime::min()
                                         : stream.get_unacknowledged_count() > 0;
@@ -223,7 +230,8 @@ void PathMonitor::send_acknowledgements(const BatchContext& context, Channel& ch
         std::clamp(stream.get_unacknowledged_count(), 1U, copy_count);
     for (unsigned index = 0; is_due && index < stream_copy_count; ++index)
       encoder_.add_acknowledgement(context, channel, stream, header,
-                                   timer.get_acknowledgement_count() + index);
+                                   timer.get_acknowledgement_count() + index,
+                                   states_arrivals ? arrival_rate.get_bytes() : ByteView());
   }
   // A member's router that receives traffic may have to pass a packet to its siblings at any time,
   // so it keeps their health and their timeouts current.

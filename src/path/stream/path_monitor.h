@@ -1,5 +1,6 @@
 #pragma once
 
+#include "path/rate/arrival_meter.h"
 #include "path/selection/prober.h"
 #include "path/stream/retention_times.h"
 
@@ -50,10 +51,10 @@ class PathMonitor {
   /// Must be called when a packet that was acknowledged is routed again.
   void record_rewound_packet() noexcept { ++rewound_packet_count_; }
 
-  /// `timestamp` is that of the datagram that carried `acknowledgement`.
+  /// `timestamp` and `arrival_rate` are those of the datagram that carried `acknowledgement`.
   /// Returns whether it acknowledges the stream of one of the channels.
   bool handle_acknowledgement(const BatchContext& context, Neighbor& neighbor, WallTime timestamp,
-                              const StreamAcknowledgement& acknowledgement);
+                              const StreamAcknowledgement& acknowledgement, double arrival_rate);
 
   /// Adds the due acknowledgements and probes to the encoder, and expires datagrams. Requires that
   /// all packets received so far have been sent on.
@@ -74,7 +75,7 @@ class PathMonitor {
                       const OutgoingStream::Progress& progress);
   /// Passes an acknowledgement with `timestamp` to the rate controller of `channel`.
   void update_rate(Channel& channel, const AcknowledgementHeader& header, WallTime timestamp,
-                   const OutgoingStream::Progress& progress, Instant now);
+                   double arrival_rate, const OutgoingStream::Progress& progress, Instant now);
   void send_acknowledgements(const BatchContext& context, Channel& channel);
   /// Returns when the next datagram expires.
   BootTime expire_datagrams(Channel& channel, BootTime now);
@@ -90,6 +91,7 @@ class PathMonitor {
   /// This router is one of several routers of a member.
   bool has_member_siblings_ = false;
   StallDetector stalls_;
+  ArrivalMeter arrivals_;
   /// The earliest deadline that `poll_channels` has left.
   BootTime next_poll_time_ = BootTime::max();
   /// Rewound packets have counted as forwarded already, so this many acknowledged packets do not.

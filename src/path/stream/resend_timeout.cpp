@@ -81,12 +81,20 @@ bool StallDetector::has_fallen_behind(BootTime now) const noexcept {
 }
 
 Duration StallDetector::get_min_failure_timeout(BootTime now) const noexcept {
-  return has_fallen_behind(now) ? kStarvedTimeout : estimate_peer_stall(now);
+  if (has_fallen_behind(now)) return kStarvedTimeout;
+  return std::min(kSchedulingDelayFactor * scheduling_delay_, kStarvedTimeout);
+}
+
+void StallDetector::set_scheduling_delay(Duration delay, BootTime now) noexcept {
+  scheduling_delay_ = delay;
+  if (2 * delay < peak_delay_ && now < peak_end_time_) return;
+  peak_delay_ = now < peak_end_time_ ? std::max(delay, peak_delay_) : delay;
+  peak_end_time_ = now + 2 * kStarvationWindow;
 }
 
 Duration StallDetector::estimate_peer_stall(BootTime now) const noexcept {
   if (now < stall_end_times_.back() + kStarvationWindow) return kStarvedTimeout;
-  return std::min(kSchedulingDelayFactor * scheduling_delay_, kStarvedTimeout);
+  return std::min(kSchedulingDelayFactor * peak_delay_, kStarvedTimeout);
 }
 
 }  // namespace zanmere

@@ -49,7 +49,7 @@ class StallDetector {
 
   /// `delay` is that of `ForwardingCounters`. Unlike a stall, it also shows in a worker that has
   /// little traffic, and so needs little CPU time itself.
-  void set_scheduling_delay(Duration delay) noexcept { scheduling_delay_ = delay; }
+  void set_scheduling_delay(Duration delay, BootTime now) noexcept;
   /// Notes that the worker is too slow for its input, and may thus lose acknowledgements.
   void record_input_loss(BootTime now) noexcept { input_loss_time_ = now; }
 
@@ -60,14 +60,17 @@ class StallDetector {
   [[nodiscard]] bool is_starved(BootTime now) const noexcept;
   /// Returns a lower bound on the silence that counts as a failure. It is 0 for a punctual worker.
   [[nodiscard]] Duration get_min_failure_timeout(BootTime now) const noexcept;
-  /// Returns how long a peer on an equally busy host may wait for a CPU. It is 0 for a punctual
-  /// worker.
+  /// Returns how long a peer on an equally busy host may wait for a CPU. It is 0 for a worker
+  /// that has been punctual for seconds.
   [[nodiscard]] Duration estimate_peer_stall(BootTime now) const noexcept;
 
  private:
   [[nodiscard]] bool has_fallen_behind(BootTime now) const noexcept;
 
   Duration scheduling_delay_{};
+  /// The longest recent value. On a nearly full host, only a few samples in a second show a delay.
+  Duration peak_delay_{};
+  BootTime peak_end_time_;
   BootTime grace_end_time_;
   BootTime input_loss_time_;
   /// When the latest stalls ended, the newest first.

@@ -175,13 +175,6 @@ bool Resender::try_count_resend(const BatchContext& context, const Neighbor* rec
       count == kRewoundResendCount || congestion_detector_.is_congested(now);
   const bool has_attempts =
       count < kMaxResendCount || (is_limited_by_age && is_recent(stamp, context.now.wall));
-  // The stamp must not expire on the way to a congested sibling, because this router can deliver
-  // the packet. Without congestion, an old packet is usually a rewound copy of a delivered one.
-  if (receiver != nullptr && is_passing_member_ring(context, *receiver, stamp) &&
-      receiver->is_limited() &&
-      !is_recent(stamp, context.now.wall + receiver->quality.get_timeout())) {
-    return false;
-  }
   if (!has_attempts || context.now.boot > send_time + kMaxResendAge) return false;
   if (count < kMaxResendCount) stamp.set_resend_count(count + 1);
   return true;

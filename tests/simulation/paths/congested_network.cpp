@@ -10,7 +10,8 @@ constexpr std::size_t kOverhead = kOuterHeaderSize + kTagHeaderSize + kStampSize
 PathTopology make_topology(const CongestionScenario& scenario) {
   const std::size_t count = scenario.border_count;
   return {.router_counts = {1 + scenario.heavy_sender_count, count, count, count, count, 1},
-          .max_worker_count = scenario.max_worker_count};
+          .max_worker_count = scenario.max_worker_count,
+          .active_version = scenario.active_version};
 }
 
 }  // namespace
@@ -57,6 +58,30 @@ void CongestedNetwork::send_load(Duration duration) {
     schedule_packets(scenario.native_load,
                      [this] { queue_frame(0, kOverhead + scenario.packet_size); });
     network.scheduler.run_for(kStep);
+  }
+}
+
+void CongestedNetwork::start_native_connection(Duration round_trip) {
+  fill_window(connections_.emplace_back(NativeConnection{round_trip}));
+}
+
+void CongestedNetwork::fill_window(NativeConnection& connection) {
+  Scheduler& scheduler = network.scheduler;
+  while (connection.unacknowledged_count < connection.window) {
+    ++connection.unacknowledged_count;
+    const std::optional delay = queue_frame(0, kOverhead + scenario.packet_size);
+    const Duration answer_delay = connection.round_trip + delay.value_or(scenario.queue_delay) +
+                                  scheduler.draw_duration({}, kStep);
+    scheduler.call_after(answer_delay, [=, this, &connection, send_time = scheduler.get_time()] {
+      --connection.unacknowledged_count;
+      if (delay) {
+        connection.window += 0.5 / connection.window;
+      } else if (send_time >= connection.reduction_time) {
+        connection.window = std::max(0.7 * connection.window, 2.0);
+        connection.reduction_time = network.scheduler.get_time();
+      }
+      fill_window(connection);
+    });
   }
 }
 

@@ -23,6 +23,7 @@ struct CongestionScenario {
   double light_load = 0.05;
   double native_load = 0;
   std::uint16_t packet_size = 1000;
+  ProtocolVersion active_version = kNewestVersion;
 };
 
 /// Runs a light sender, heavy senders and native traffic through one bottleneck. The routers of the
@@ -41,6 +42,8 @@ class CongestedNetwork {
   CongestedNetwork(std::uint64_t random_seed, const CongestionScenario& initial_scenario);
 
   void send_load(Duration duration);
+  /// Starts a native connection on the first link, with the congestion avoidance of CUBIC.
+  void start_native_connection(Duration round_trip);
   /// Sends the load for `duration` and one more second. Returns the result without that second.
   [[nodiscard]] Result measure_load(Duration duration);
 
@@ -50,12 +53,22 @@ class CongestedNetwork {
   PathNetwork network;
 
  private:
+  struct NativeConnection {
+    Duration round_trip;
+    /// In packets.
+    double window = 10;
+    int unacknowledged_count = 0;
+    Duration reduction_time{};
+  };
+
+  void fill_window(NativeConnection& connection);
   /// Returns the frame's delay in the tail-drop queue of a link, unless it is dropped.
   std::optional<Duration> queue_frame(std::size_t link_index, std::size_t size);
   void schedule_packets(double load, const std::function<void()>& send_packet);
 
   /// When each link's queue is empty.
   std::vector<Duration> idle_times_;
+  std::deque<NativeConnection> connections_;
   /// By packet number.
   std::vector<bool> is_light_;
 };

@@ -57,6 +57,11 @@ const CongestionScenario kOverloads[] = {
     {.name = "LaterLinkAtSlightOverload", .heavy_load = 1.3},
     {.name = "LongLink", .hop_delay = 40ms},
     {.name = "ThreeLaterLinks", .capacity = 12000, .border_count = 3, .max_worker_count = 3},
+    {.name = "ThreeLaterLinksAtVersion4",
+     .capacity = 12000,
+     .border_count = 3,
+     .max_worker_count = 3,
+     .active_version = kProtocolVersion4},
     {.name = "LastLinkBehindThreeBorders",
      .stage = 5,
      .capacity = 12000,
@@ -208,6 +213,11 @@ const CongestionScenario kFloods[] = {
     {.name = "Flood110", .heavy_load = 0.3, .native_load = 1.1, .packet_size = 1400},
     {.name = "Flood200", .heavy_load = 0.5, .native_load = 2, .packet_size = 1400},
     {.name = "Flood500", .heavy_load = 0.5, .native_load = 5, .packet_size = 1400},
+    {.name = "Flood70AtVersion4",
+     .heavy_load = 1,
+     .native_load = 0.7,
+     .packet_size = 1400,
+     .active_version = kProtocolVersion4},
     {.name = "DeepQueue", .queue_delay = 200ms, .heavy_load = 0.5, .native_load = 2},
 };
 
@@ -226,6 +236,30 @@ TEST_P(NativeFloodTest, TaggedTrafficKeepsItsPartAndItsMtu) {
 
 INSTANTIATE_TEST_SUITE_P(Congestion, NativeFloodTest, testing::ValuesIn(kFloods),
                          get_scenario_name);
+
+/// The parameters are the number of connections, their round trip and the link's queue, the last
+/// two in milliseconds.
+class NativeTcpTest : public testing::TestWithParam<std::tuple<int, int, int>> {};
+
+TEST_P(NativeTcpTest, TaggedTrafficKeepsItsPart) {
+  const auto [connection_count, round_trip_ms, queue_delay_ms] = GetParam();
+  CongestedNetwork congested(take_random_seed(), {.name = "NativeTcp",
+                                                  .capacity = 8000,
+                                                  .queue_delay = queue_delay_ms * 1ms,
+                                                  .heavy_load = 0.5});
+  for (int index = 0; index < connection_count; ++index)
+    congested.start_native_connection(round_trip_ms * 1ms);
+  congested.send_load(5s);
+  const CongestedNetwork::Result result = congested.measure_load(10s);
+
+  EXPECT_GT(result.goodput, 0.45);
+  EXPECT_EQ(result.light_lost_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Congestion, NativeTcpTest,
+                         testing::Values(std::tuple(1, 1, 20), std::tuple(8, 1, 20),
+                                         std::tuple(8, 30, 20), std::tuple(4, 10, 10),
+                                         std::tuple(8, 10, 100)));
 
 /// Drops `percent` of the datagrams from `sender_stage` to `receiver_stage`.
 void add_random_loss(PathNetwork& network, std::size_t sender_stage, std::size_t receiver_stage,

@@ -38,17 +38,18 @@ PathNetwork::PathNetwork(std::uint64_t random_seed, const PathTopology& topology
       router.clock_error = std::array{-limit, Duration(), limit}[scheduler.draw_number(3)];
     }
   }
-  build_states();
+  build_states(topology.active_version);
   for (PathRouter& router : routers) start_router(router);
 }
 
 // Alliance `i` joins the stages `i` and `i + 1`, and the middle one is the root.
-void PathNetwork::build_states() {
+void PathNetwork::build_states(ProtocolVersion active_version) {
   for (std::uint8_t first_stage = 0; first_stage < kLastStage; ++first_stage) {
     AllianceState state{
         .id = {first_stage},
         .participants = {make_participant(Side::kUpper, ParticipantKind::kEdge, {})},
         .protected_ranges = make_ranges({kPrefixes[0], kPrefixes[1]})};
+    state.active_version = active_version;
     std::vector<std::pair<PathRouter*, Side>> router_sides;
     for (const std::size_t stage : {first_stage + 0, first_stage + 1}) {
       const std::size_t end = get_end(stage);

@@ -22,6 +22,7 @@ struct PathTopology {
   std::size_t other_member_count = 0;
   /// By default the random seed selects 0 or 1,000.
   std::optional<std::uint64_t> multipath_threshold_mbps;
+  ProtocolVersion active_version = kNewestVersion;
 };
 
 /// A router process with the production packet path, fixed states and an unlimited lease.
@@ -154,7 +155,7 @@ class PathNetwork {
  private:
   static constexpr std::uint32_t kFlowCount = 512;
 
-  void build_states();
+  void build_states(ProtocolVersion active_version);
   void queue_input(PathRouter& router, std::size_t worker_index, PathRouter::Input input);
   void run_worker(PathRouter& router, std::size_t worker_index);
   void transmit_datagram(const PathRouter& sender, PortOutput& datagram);

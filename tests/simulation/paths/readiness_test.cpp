@@ -73,7 +73,8 @@ TEST(ReadinessTest, BorderStaysReadyWhileItsStarvedMemberSendsButAnswersNothingF
 
 TEST(ReadinessTest, LateAnswersDoNotMakeIdleMembersProbeEachOtherContinually) {
   constexpr std::size_t kOtherMemberCount = 30;
-  PathNetwork network(0, {.other_member_count = kOtherMemberCount});
+  PathNetwork network(
+      0, {.other_member_count = kOtherMemberCount, .active_version = kProtocolVersion4});
   network.scheduler.run_for(10s);
   std::size_t datagram_count = 0;
   network.faults.emplace_back([&](Transmission& sent) {

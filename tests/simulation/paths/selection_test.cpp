@@ -171,7 +171,8 @@ TEST_P(OverloadTest, BordersAtTwiceTheirCapacityStillDeliverNinetyPercentOfIt) {
 INSTANTIATE_TEST_SUITE_P(Selection, OverloadTest, testing::Values(1, 3));
 
 TEST(SelectionTest, EndpointThatNeverAcknowledgesGetsOnlyProbes) {
-  PathNetwork network(0, {});
+  // From version 5 on, it also gets the sender's nonce.
+  PathNetwork network(0, {.active_version = kProtocolVersion4});
   PathRouter& member = network.routers.back();
   PathNetwork::kill_router(member);
   std::size_t probe_count = 0;
