@@ -16,6 +16,9 @@ using namespace std::chrono_literals;
 constexpr Duration kSpinDuration = 100us;
 constexpr int kIdleTimePerSleepTime = 4;
 constexpr Duration kMaxSleepDuration = 1ms;
+/// A wake-up costs up to 50 us on a virtual machine, so a worker without traffic sleeps longer.
+constexpr Duration kMinLongIdleDuration = 100ms;
+constexpr Duration kLongSleepDuration = 2ms;
 
 /// A smaller batch stays open. Each source can thus add at least as many datagrams as it has.
 constexpr std::size_t kMinBatchCount = kBatchSize / 2 + 1;
@@ -95,8 +98,10 @@ void DpdkWorkerPort::wait(BootTime now, BootTime deadline) {
   const Duration idle_duration = now - idle_start_time_;
   if (idle_duration < kSpinDuration || deadline <= now) return;
   pause_device_access();
-  std::this_thread::sleep_for(
-      std::min({idle_duration / kIdleTimePerSleepTime, kMaxSleepDuration, deadline - now}));
+  const Duration duration = idle_duration < kMinLongIdleDuration
+                                ? std::min(idle_duration / kIdleTimePerSleepTime, kMaxSleepDuration)
+                                : kLongSleepDuration;
+  std::this_thread::sleep_for(std::min(duration, deadline - now));
   resume_device_access();
 }
 

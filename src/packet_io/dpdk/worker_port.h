@@ -10,7 +10,7 @@ namespace zanmere {
 /// One worker's queues of all devices.
 ///
 /// The port parses one batch ahead, so that the worker can prefetch it. An idle worker polls at
-/// intervals that grow to 1 ms, which works with every driver.
+/// intervals that grow to 2 ms, which works with every driver.
 class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
  public:
   /// The most buffers that a port holds beyond `DpdkConfig::backlog_size`.
