@@ -58,6 +58,7 @@ void add_router_administration_commands(CLI::App& app, RegistryOptions& options)
 void add_registry_commands(CLI::App& app, RegistryOptions& options);
 void add_recovery_commands(const RegistryGroup& group);
 void add_import_command(const RegistryGroup& group);
+void add_sync_command(const RegistryGroup& group);
 void add_alliance_status_command(const RegistryGroup& group);
 void add_lab_commands(CLI::App& app);
 void add_load_commands(CLI::App& lab);

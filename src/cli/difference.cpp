@@ -15,7 +15,15 @@
 namespace zanmere {
 namespace {
 
-/// Removes from `unsettled` the addresses that `ledger` has settled.
+/// Other causes are left to the leader, which may be about to receive a new delegation.
+void refuse_excess(const Ledger& ledger, const std::vector<Change>& changes) try {
+  preview_changes(ledger, changes);
+} catch (const InputError& error) {
+  if (dynamic_cast<const LimitError*>(&error) != nullptr) throw;
+}
+
+}  // namespace
+
 std::string find_wait_reason(const Ledger& ledger, Revision revision, RangeSet& unsettled) {
   if (ledger.confirmed_revision < revision) {
     return fmt::format("waiting for the witnesses to confirm revision {}", revision);
@@ -30,15 +38,6 @@ std::string find_wait_reason(const Ledger& ledger, Revision revision, RangeSet& 
   return fmt::format("waiting until the change of {} is in force everywhere",
                      describe_ranges(unsettled));
 }
-
-/// Other causes are left to the leader, which may be about to receive a new delegation.
-void refuse_excess(const Ledger& ledger, const std::vector<Change>& changes) try {
-  preview_changes(ledger, changes);
-} catch (const InputError& error) {
-  if (dynamic_cast<const LimitError*>(&error) != nullptr) throw;
-}
-
-}  // namespace
 
 Difference compare_prefixes(const Participant& participant, const std::vector<Prefix>& prefixes) {
   MemberDifference difference{

@@ -30,6 +30,11 @@ struct MemberDifference {
 /// Has an element for each participant that changes.
 using Difference = std::vector<MemberDifference>;
 
+/// Returns an empty string once `revision` is settled and no change of the `unsettled` addresses is
+/// under way. Removes those from `unsettled` that `ledger` has settled.
+[[nodiscard]] std::string find_wait_reason(const Ledger& ledger, Revision revision,
+                                           RangeSet& unsettled);
+
 /// Returns what gives `participant` exactly the sorted, distinct `prefixes`. A prefix that it has
 /// excluded is not added.
 [[nodiscard]] Difference compare_prefixes(const Participant& participant,

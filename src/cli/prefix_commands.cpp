@@ -72,6 +72,7 @@ void add_prefix_commands(CLI::App& app, RegistryOptions& options) {
   define_update(group, "transfer", PrefixAction::kTransfer,
                 "Move prefixes that are in use to another participant, without loss");
   add_import_command(group);
+  add_sync_command(group);
   define_list(group);
 }
 

@@ -87,6 +87,12 @@ Duration RegistrySession::get_remaining_time() const {
   return std::max(deadline_ - read_clocks().boot, Duration::zero());
 }
 
+RegistrySession RegistrySession::renew_timeout() const {
+  RegistrySession session = *this;
+  session.deadline_ = read_clocks().boot + get_timeout();
+  return session;
+}
+
 LedgerReply RegistrySession::read_ledger(const LedgerRequest& request) const {
   return client_.read_ledger(request, get_remaining_time());
 }

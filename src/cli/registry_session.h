@@ -45,6 +45,9 @@ class RegistrySession {
   [[nodiscard]] const SigningKey& get_signing_key() const { return signing_key_; }
   [[nodiscard]] bool uses_json() const { return options_.use_json; }
   [[nodiscard]] Duration get_remaining_time() const;
+  [[nodiscard]] Duration get_timeout() const { return options_.get_timeout(); }
+  /// Returns a copy whose timeout starts now.
+  [[nodiscard]] RegistrySession renew_timeout() const;
 
   [[nodiscard]] LedgerReply read_ledger(const LedgerRequest& request = {}) const;
   /// Reads for a command that changes nothing, so that a missing leader is a refusal.
@@ -72,6 +75,12 @@ class RegistrySession {
 
   /// Reports progress while the change is saved but not complete.
   [[nodiscard]] ChangeResult submit_request(const ChangeRequest& request) const;
+
+  /// Returns as soon as the change is saved.
+  [[nodiscard]] ChangeResult save_request(const ChangeRequest& request) const {
+    return client_.submit_change(request, get_remaining_time(),
+                                 [](const ChangeResult&) { return false; });
+  }
 
   /// Submits `changes` as one revision and prints the result. Returns only if they are complete.
   void submit_changes(std::vector<Change> changes) const;

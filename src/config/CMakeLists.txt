@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-add_module(config zanmere_platform csv tomlplusplus::tomlplusplus)
+add_module(config zanmere_platform csv rtr tomlplusplus::tomlplusplus)

@@ -140,10 +140,15 @@ std::vector<TomlReader> TomlReader::get_tables(std::string_view key) const {
 }
 
 void TomlReader::visit_strings(std::string_view key,
-                               const std::function<void(const std::string&)>& visit) const {
+                               const std::function<void(const std::string&)>& visit,
+                               bool accepts_integers) const {
   if (!contains(key)) return;
-  for (const toml::node& element : table_->get_value<toml::array>(key, "an array of strings")) {
-    const std::string& text = *table_->convert_node<std::string>(element, key, "a string");
+  for (const toml::node& element : table_->get_value<toml::array>(
+           key, accepts_integers ? "an array of numbers" : "an array of strings")) {
+    const std::string text =
+        accepts_integers && !element.is_string()
+            ? std::to_string(*table_->convert_node<std::int64_t>(element, key, "an integer"))
+            : *table_->convert_node<std::string>(element, key, "a string");
     try {
       visit(text);
     } catch (const InputError& error) {
@@ -157,19 +162,24 @@ void TomlReader::reject_value(std::string_view key, std::string_view cause) cons
   reject_node(table_->document, node != nullptr ? *node : table_->entries, key, cause);
 }
 
+void read_toml_file(const Path& path, const std::function<void(const TomlReader&)>& read) {
+  Document document{path, parse_file(path)};
+  read(TomlReader::Table{document, document.root}.make_reader());
+  reject_unused_keys(document, document.root);
+}
+
 void read_toml_file(const Path& path, std::string_view format,
                     const std::function<void(const TomlReader&)>& read) {
-  Document document{path, parse_file(path)};
-  const TomlReader root = TomlReader::Table{document, document.root}.make_reader();
-  if (!root.contains(kFormatKey)) {
-    root.reject_value(kFormatKey, fmt::format("the key is missing; expected \"{}\"", format));
-  }
-  if (const std::string actual = root.get_string(kFormatKey); actual != format) {
-    root.reject_value(kFormatKey,
-                      fmt::format("expected \"{}\", not {}", format, quote_text(actual)));
-  }
-  read(root);
-  reject_unused_keys(document, document.root);
+  read_toml_file(path, [&](const TomlReader& root) {
+    if (!root.contains(kFormatKey)) {
+      root.reject_value(kFormatKey, fmt::format("the key is missing; expected \"{}\"", format));
+    }
+    if (const std::string actual = root.get_string(kFormatKey); actual != format) {
+      root.reject_value(kFormatKey,
+                        fmt::format("expected \"{}\", not {}", format, quote_text(actual)));
+    }
+    read(root);
+  });
 }
 
 std::string read_toml_format(const Path& path) {

@@ -51,12 +51,22 @@ class TomlReader {
     return values;
   }
 
+  /// The same, but an element may also be an integer, which `parse` gets in decimal.
+  template <typename Parser>
+  [[nodiscard]] auto parse_numbers(std::string_view key, Parser parse) const {
+    std::vector<std::invoke_result_t<Parser, const std::string&>> values;
+    visit_strings(
+        key, [&](const std::string& text) { values.push_back(parse(text)); },
+        /*accepts_integers=*/true);
+    return values;
+  }
+
   /// Throws `InputError` with the line of `key`, or of the table if the key is absent.
   [[noreturn]] void reject_value(std::string_view key, std::string_view cause) const;
 
  private:
-  void visit_strings(std::string_view key,
-                     const std::function<void(const std::string&)>& visit) const;
+  void visit_strings(std::string_view key, const std::function<void(const std::string&)>& visit,
+                     bool accepts_integers = false) const;
 
   std::shared_ptr<const Table> table_;
 };
@@ -65,6 +75,9 @@ class TomlReader {
 /// `read` with the root table, and then rejects any key that `read` has not got.
 void read_toml_file(const Path& path, std::string_view format,
                     const std::function<void(const TomlReader&)>& read);
+
+/// The same for a file without that key.
+void read_toml_file(const Path& path, const std::function<void(const TomlReader&)>& read);
 
 /// Returns the `format` key of `path`.
 [[nodiscard]] std::string read_toml_format(const Path& path);

@@ -59,6 +59,8 @@ struct PrefixConflict {
   std::string cause;
   /// The file also lists the prefix for the participant, whose subscribers may use it.
   bool may_be_in_use = false;
+
+  bool operator==(const PrefixConflict&) const = default;
 };
 
 struct ImportSource {

@@ -1,0 +1,331 @@
+#include "procedures/sync_planner.h"
+
+#include <fmt/format.h>
+
+#include "base/search.h"
+#include "base/time_format.h"
+#include "ledger/addresses/attachment.h"
+#include "ledger/addresses/claims.h"
+#include "ledger/addresses/imports.h"
+#include "ledger/addresses/transitions.h"
+
+namespace zanmere {
+namespace {
+
+constexpr AdditionOptions kAdditionOptions{
+    .refuses_takeover = true, .refuses_short_prefix = true, .refuses_disconnection = true};
+/// The registry refuses a shorter prefix without `--force`.
+constexpr unsigned kMinPrefixLength = 8;
+
+PrefixList get_registered_prefixes(const Participant& participant) {
+  return participant.prefixes.subtract_elements(participant.draining_prefixes);
+}
+
+/// Returns the addresses in `scope` that are on trial or enforced.
+RangeSet select_tagged(const AllianceState& state, const RangeSet& scope) {
+  return (scope & state.protected_ranges) - state.stages.untagged;
+}
+
+RangeSet select_enforced(const AllianceState& state, const RangeSet& scope) {
+  return (scope & state.protected_ranges) - state.stages.unenforced;
+}
+
+/// Returns the addresses for which the longest ROA is another network's, or not only the member's.
+RangeSet find_contested_ranges(const ImportSource& source) {
+  if (source.conflicts.empty()) return {};
+  std::map<Prefix, std::size_t> labels;
+  for (const Prefix& prefix : source.prefixes) labels[prefix] = 0;
+  for (const auto& [prefix, conflict] : source.conflicts) labels[prefix] = 1;
+  const auto prefixes = transform_elements(labels, [](const auto& entry) {
+    return LabelledPrefix{entry.first, entry.second};
+  });
+  return resolve_longest_match(prefixes, 2)[1];
+}
+
+/// Returns `source` without the new prefixes for which the registry would refuse the whole step.
+ImportSource select_registrable(ImportSource source, const AllianceState& state,
+                                const Participant& participant, bool is_cache_complete,
+                                SyncPlan& plan) {
+  const RangeSet withdrawn = select_enforced(state, state.orphaned);
+  std::vector<Prefix> awaited;
+  PrefixList::Builder skipped;
+  for (const Prefix& prefix :
+       source.prefixes.subtract_elements(get_registered_prefixes(participant))) {
+    if (source.conflicts.contains(prefix)) continue;
+    const auto add_alert = [&](std::string_view cause) {
+      plan.alerts.insert(fmt::format("{}: not registering {}, because {}", participant.name,
+                                     to_string(prefix), cause));
+    };
+    const RangeSet ranges(prefix);
+    if (prefix.length < kMinPrefixLength) {
+      add_alert("it is shorter than /8");
+    } else if (withdrawn.overlaps(ranges)) {
+      add_alert("an administrator has withdrawn addresses in it; use `prefix add`");
+    } else if (state.delegation && !state.delegation->assignable.contains(prefix)) {
+      if (!select_tagged(state, ranges).contains(prefix)) {
+        awaited.push_back(prefix);
+      } else {
+        add_alert("another alliance has it; use `prefix transfer`");
+      }
+    } else if (is_cache_complete || !participant.imported_exclusions.overlaps(ranges)) {
+      // A faulty cache may only have lost the ROA for which the addresses are excluded.
+      continue;
+    }
+    skipped.append_element(prefix);
+  }
+  plan.awaited_ranges = plan.awaited_ranges | RangeSet(awaited);
+  source.prefixes = source.prefixes.subtract_elements(skipped.finish_list());
+  return source;
+}
+
+/// Returns those `added` prefixes that bring `participant` addresses which are already enforced,
+/// such as free space of the alliance's block. A trial would lower their stage.
+std::vector<Prefix> select_enforced_additions(const AllianceState& state,
+                                              const Participant& participant,
+                                              const std::vector<Prefix>& added) {
+  const PrefixList prefixes(added);
+  const RangeSet enforced = select_enforced(state, RangeSet(added)) - get_held_ranges(participant);
+  if (enforced.empty()) return {};
+  RangeSet gained = predict_claim(state, prefixes) & enforced;
+  if (state.delegation) gained = gained & state.delegation->ranges;
+  return gained.select_overlapping(prefixes).to_vector();
+}
+
+void report_notes(const std::vector<ImportNote>& notes, const ImportSource& source,
+                  const AllianceState& state, const Participant& participant, SyncPlan& plan) {
+  const bool is_member = participant.kind == ParticipantKind::kMember;
+  const RangeSet tagged = is_member && !source.conflicts.empty()
+                              ? select_tagged(state, participant.owned - participant.withheld)
+                              : RangeSet();
+  const RangeSet contested = tagged.empty() ? RangeSet() : tagged & find_contested_ranges(source);
+  for (const auto& [prefix, conflict] : source.conflicts) {
+    if (!contested.overlaps(RangeSet(prefix))) continue;
+    plan.alerts.insert(fmt::format(
+        "{}: {} keeps its stage, although {}; if that network sends from it, use `prefix "
+        "exclude` or `prefix share`",
+        participant.name, to_string(prefix), conflict.cause));
+  }
+  for (const auto& [prefix, reason, text] : notes) {
+    if (source.conflicts.contains(prefix) && contested.overlaps(RangeSet(prefix))) continue;
+    const bool is_takeover = reason == ImportReason::kOtherParticipant;
+    (is_takeover ? plan.alerts : plan.notes).insert(participant.name + ": " + text);
+  }
+}
+
+}  // namespace
+
+SyncPlanner::SyncPlanner(SyncConfig config, SyncMemory memory)
+    : config_(std::move(config)), memory_(std::move(memory)) {
+  std::uint64_t asn_count = 0;
+  for (const SyncParticipant& participant : config_.participants) {
+    subjects_.push_back({participant});
+    asn_count += participant.asns.size();
+  }
+  // The records of a newly listed AS are no loss of foreign ones.
+  if (std::exchange(memory_.listed_asn_count, asn_count) != asn_count)
+    memory_.max_foreign_count = 0;
+  std::erase_if(memory_.participants, [&](const auto& entry) {
+    return find_by(config_.participants, &SyncParticipant::name, entry.first) == nullptr;
+  });
+}
+
+void SyncPlanner::set_records(std::vector<RouteOrigin> origins, WallTime now) {
+  const RoaIndex index(std::move(origins));
+  std::set<std::uint32_t> asns;
+  for (Subject& subject : subjects_) {
+    asns.insert(subject.config.asns.begin(), subject.config.asns.end());
+    ImportSource source = index.select_source(subject.config);
+    if (source.prefixes != subject.source.prefixes || source.conflicts != subject.source.conflicts)
+      subject.complete_plan.reset();
+    subject.source = std::move(source);
+  }
+  foreign_count_ = record_count_ = index.get_record_count();
+  for (const std::uint32_t asn : asns) foreign_count_ -= index.count_records(asn);
+  memory_.max_foreign_count = std::max<std::uint64_t>(memory_.max_foreign_count, foreign_count_);
+  const std::uint64_t fingerprint = index.compute_fingerprint();
+  if (fingerprint != memory_.fingerprint) memory_.change_time = now;
+  memory_.fingerprint = fingerprint;
+}
+
+std::string SyncPlanner::find_cache_fault(WallTime now) const {
+  if (record_count_ == 0) return "the cache is empty";
+  if (now > memory_.change_time + kMaxExportAge) {
+    return fmt::format("the cache is stale, because it has not changed since {}",
+                       format_time(std::chrono::floor<std::chrono::seconds>(memory_.change_time)));
+  }
+  const std::uint64_t lost_count = memory_.max_foreign_count - foreign_count_;
+  std::size_t absent_count = 0;
+  for (const Subject& subject : subjects_) {
+    const auto entry = memory_.participants.find(subject.config.name);
+    if (entry != memory_.participants.end())
+      absent_count += entry->second.seen.subtract_elements(subject.source.prefixes).size();
+  }
+  if (absent_count > record_count_ ||
+      (lost_count >= kMinLostCount &&
+       100 * lost_count >= kMinLostPercentage * memory_.max_foreign_count)) {
+    return fmt::format(
+        "the cache may lack a trust anchor, because it has lost {} records and has {}",
+        lost_count + absent_count, record_count_);
+  }
+  return {};
+}
+
+void SyncPlanner::update_memory(const Subject& subject, const AllianceState& state,
+                                const Participant& participant, WallTime now) {
+  ParticipantMemory& memory = memory_.participants[participant.name];
+  if (memory.id != participant.id) memory = {participant.id};
+  const PrefixList registered = get_registered_prefixes(participant);
+  std::vector<Prefix> ignored = subject.config.ignored_prefixes;
+  std::ranges::sort(ignored);
+  ignored.erase(std::unique(ignored.begin(), ignored.end()), ignored.end());
+  memory.seen = select_common(registered, memory.seen.add_elements(subject.source.prefixes))
+                    .subtract_elements(PrefixList(ignored));
+  // An administrator who relaxes an address later must not be overruled, so each is enforced once.
+  // `plan_registration` lists those again that are not registered yet.
+  const RangeSet pending = memory.unenforced & participant.pending;
+  const RangeSet owned =
+      memory.unenforced & participant.owned & compute_detached_target(state).unenforced;
+  memory.unenforced = owned | pending;
+  const PrefixList started = owned.select_overlapping(registered);
+  const RangeSet untagged = (owned & state.stages.untagged) | pending;
+  update_timers(memory.trials, started.subtract_elements(untagged.select_overlapping(started)),
+                now);
+}
+
+void SyncPlanner::plan_registration(Subject& subject, const AllianceState& state,
+                                    const Participant& participant, bool is_cache_complete,
+                                    SyncPlan& plan) {
+  if (subject.complete_plan && subject.complete_plan->registered == participant.prefixes)
+    return report_notes(subject.complete_plan->notes, subject.source, state, participant, plan);
+  const ImportSource source =
+      select_registrable(subject.source, state, participant, is_cache_complete, plan);
+  ImportPlan import = plan_import(source, state, participant, {});
+  // An exclusion ends the tagging of its addresses, which only an administrator may decide.
+  const RangeSet excluded(import.excluded);
+  import.excluded = (excluded - select_tagged(state, excluded)).to_prefixes();
+  report_notes(import.notes, subject.source, state, participant, plan);
+
+  const std::vector<Prefix> added = import.added;
+  const std::vector<Prefix> enforced = select_enforced_additions(state, participant, added);
+  const std::vector<Prefix> on_trial = subtract_prefixes(added, enforced);
+  // `make_changes` registers the announced prefixes on trial, and the others with the options.
+  import.announced = on_trial;
+  std::vector<Change> changes = make_changes(import, state, participant, kAdditionOptions);
+  if (changes.empty()) {
+    const PrefixList missing = subject.source.prefixes.subtract_elements(participant.prefixes);
+    const auto has_conflict = [&](const Prefix& prefix) {
+      return source.conflicts.contains(prefix);
+    };
+    if (std::ranges::all_of(missing, has_conflict))
+      subject.complete_plan = {participant.prefixes, std::move(import.notes)};
+    return;
+  }
+  if (participant.kind == ParticipantKind::kMember) {
+    RangeSet& unenforced = memory_.participants[participant.name].unenforced;
+    unenforced = unenforced | (RangeSet(on_trial) - participant.owned);
+  }
+  plan.steps.push_back({SyncAction::kRegister, participant.name, added, std::move(changes)});
+}
+
+void SyncPlanner::plan_enforcement(const Subject& subject, const AllianceState& state,
+                                   const Participant& participant, WallTime now,
+                                   SyncPlan& plan) const {
+  const ParticipantMemory& memory = memory_.participants.at(participant.name);
+  const PrefixList due = select_common(select_started(memory.trials, now - config_.enforcement_delay),
+      subject.source.prefixes);
+  if (due.empty()) return;
+  // Enforcement would drop the packets of another network that has a ROA.
+  const RangeSet ranges = (RangeSet(due) & memory.unenforced & collect_settled_trials(state)) -
+                          find_contested_ranges(subject.source) - participant.withheld;
+  if (ranges.empty()) return;
+  plan.steps.push_back({SyncAction::kEnforce,
+                        participant.name,
+                        ranges.select_overlapping(due).to_vector(),
+                        {SetStage{participant.name, ranges.to_prefixes()}}});
+}
+
+void SyncPlanner::plan_withdrawal(const AllianceState& state, const Participant& participant,
+                                  WallTime now, SyncPlan& plan) const {
+  if (!config_.withdrawal_delay) return;
+  const ParticipantMemory& memory = memory_.participants.at(participant.name);
+  PrefixList due = select_started(memory.absences, now - *config_.withdrawal_delay);
+  if (due.empty()) return;
+  const PrefixList registered = get_registered_prefixes(participant);
+  if (participant.kind != ParticipantKind::kMember) {
+    // The member's own alliance must first return the prefix to native traffic.
+    const RangeSet lost = find_lost_ranges(state, participant.id, due);
+    const PrefixList in_use =
+        (select_tagged(state, lost) | (lost & collect_unsettled_ranges(state)))
+            .select_overlapping(due);
+    plan.awaited_ranges = plan.awaited_ranges | RangeSet(in_use);
+    due = due.subtract_elements(in_use);
+  } else if (const std::size_t count = select_started(memory.absences, now).size();
+             count > 1 && 2 * count > registered.size()) {
+    // One publication point can fail, and have all ROAs of one network.
+    plan.alerts.insert(
+        fmt::format("{}: withdrawing nothing, because {} of its {} prefixes have lost their ROAs; "
+                    "if that is intended, use `prefix import --prune --force`",
+                    participant.name, count, registered.size()));
+    return;
+  }
+  const ImportSource remaining{PrefixFileFormat::kPlainList, registered.subtract_elements(due)};
+  const ImportPlan import =
+      plan_import(remaining, state, participant, {.allows_withdrawals = true});
+  for (const ImportNote& note : import.notes) {
+    if (note.reason == ImportReason::kStillRegistered)
+      plan.alerts.insert(participant.name + ": " + note.text);
+  }
+  if (import.withdrawn.empty()) return;
+  plan.steps.push_back(
+      {SyncAction::kWithdraw, participant.name, import.withdrawn,
+       make_changes({.withdrawn = import.withdrawn}, state, participant, kAdditionOptions)});
+}
+
+SyncPlan SyncPlanner::make_plan(const AllianceState& state, WallTime now,
+                                const StepFilter& is_deferred) {
+  SyncPlan plan;
+  const std::string fault = find_cache_fault(now);
+  if (!fault.empty()) plan.alerts.insert(fault + "; enforcing and withdrawing nothing");
+  for (Subject& subject : subjects_) {
+    const Participant* participant = state.find_participant(subject.config.name);
+    if (participant == nullptr || participant->has_left()) {
+      plan.alerts.insert(
+          fmt::format("alliance {} has no participant {}", state.name, subject.config.name));
+      continue;
+    }
+    update_memory(subject, state, *participant, now);
+    ParticipantMemory& memory = memory_.participants[participant->name];
+    // A faulty cache starts no timer, but the return of a ROA ends one.
+    const PrefixList suspects = fault.empty() ? memory.seen : select_started(memory.absences, now);
+    update_timers(memory.absences,
+                  select_common(suspects, memory.seen).subtract_elements(subject.source.prefixes),
+                  now);
+    plan_registration(subject, state, *participant, fault.empty(), plan);
+    if (!fault.empty()) continue;
+    plan_enforcement(subject, state, *participant, now, plan);
+    plan_withdrawal(state, *participant, now, plan);
+  }
+  std::erase_if(plan.steps,
+                [&](const SyncStep& step) { return is_deferred(step.action, step.participant); });
+  // The other steps were planned without the effects of these.
+  if (plan.steps.empty()) return plan;
+  const SyncAction first_action =
+      std::ranges::min(transform_elements(plan.steps, &SyncStep::action));
+  std::erase_if(plan.steps, [&](const SyncStep& step) { return step.action != first_action; });
+  return plan;
+}
+
+bool SyncPlanner::has_ended_timer(WallTime earlier, WallTime now) const {
+  const auto has_ended = [&](const std::vector<PrefixTimer>& timers, std::chrono::seconds delay) {
+    return std::ranges::any_of(timers, [&](const PrefixTimer& timer) {
+      return earlier < timer.start_time + delay && timer.start_time + delay <= now;
+    });
+  };
+  return std::ranges::any_of(memory_.participants, [&](const auto& entry) {
+    return has_ended(entry.second.trials, config_.enforcement_delay) ||
+           (config_.withdrawal_delay &&
+            has_ended(entry.second.absences, *config_.withdrawal_delay));
+  });
+}
+
+}  // namespace zanmere
