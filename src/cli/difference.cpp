@@ -8,6 +8,7 @@
 
 #include "alliance/access.h"
 #include "cli/output.h"
+#include "cli/repeated_command.h"
 #include "ledger/addresses/claims.h"
 #include "ledger/addresses/transitions.h"
 #include "ledger/core/preview.h"
@@ -163,7 +164,7 @@ void apply_difference(const RegistrySession& session, const Difference& differen
   const Revision revision = ledger.state.version.revision;
   session.wait_for_ledger(
       [&](const Ledger& newest) { return find_wait_reason(newest, revision, scope); });
-  if (session.uses_json()) print_json({{"status", "unchanged"}, {"revision", revision}});
+  print_unchanged({}, revision, session.uses_json());
 }
 
 }  // namespace zanmere

@@ -9,8 +9,10 @@ namespace zanmere {
 namespace {
 
 void create_keys(const Path& directory) {
-  const Identity identity = create_identity(directory);
-  fmt::print("created {} with the public signing key {}\n", directory.string(),
+  const bool is_new = !has_identity(directory);
+  const Identity identity = is_new ? create_identity(directory) : read_identity(directory);
+  fmt::print("{} {} with the public signing key {}\n",
+             is_new ? "created" : "unchanged:", directory.string(),
              format_hex(identity.signing_key.public_key));
 }
 
@@ -22,20 +24,38 @@ struct ExportArguments {
   std::string control;
 };
 
+/// Writes `content` to the new file `path`. An existing file must already have that content.
+template <typename Content>
+void export_once(const Path& path, const Content& content, Content (*read)(const Path&),
+                 auto write) {
+  if (!exists(path)) return write(path, content);
+  const auto has_content = [&] {
+    try {
+      return read(path) == content;
+    } catch (const InputError&) {
+      return false;
+    }
+  };
+  if (!has_content()) throw InputError("{} already exists", path.string());
+  fmt::print("unchanged: {}\n", path.string());
+}
+
 void export_administrator(const ExportArguments& arguments) {
-  write_administrator_file(arguments.output_file,
-                           read_signing_key(arguments.identity_directory).public_key);
+  export_once(arguments.output_file, read_signing_key(arguments.identity_directory).public_key,
+              read_administrator_file,
+              [](const auto&... values) { write_administrator_file(values...); });
 }
 
 void export_recovery_key(const ExportArguments& arguments) {
-  write_recovery_file(arguments.output_file,
-                      read_signing_key(arguments.identity_directory).public_key);
+  export_once(arguments.output_file, read_signing_key(arguments.identity_directory).public_key,
+              read_recovery_file, write_recovery_file);
 }
 
 void export_replica(const ExportArguments& arguments) {
-  write_replica_file(arguments.output_file,
-                     {read_signing_key(arguments.identity_directory).public_key,
-                      parse_public_endpoint(arguments.control)});
+  const ServerAddress replica{read_signing_key(arguments.identity_directory).public_key,
+                              parse_public_endpoint(arguments.control)};
+  export_once(arguments.output_file, replica, read_replica_file,
+              [](const auto&... values) { write_replica_file(values...); });
 }
 
 void export_router(const ExportArguments& arguments) {
@@ -46,18 +66,13 @@ void export_router(const ExportArguments& arguments) {
                           .exchange_key = identity.exchange_keys.back().public_key,
                           .outside = parse_public_endpoint(arguments.outside)};
   if (!arguments.control.empty()) router.control = parse_public_endpoint(arguments.control);
-  write_router_file(arguments.output_file, router);
+  export_once(arguments.output_file, router, read_router_file,
+              [](const auto&... values) { write_router_file(values...); });
 }
 
 auto define_export(CLI::App& group, const std::string& role, const std::string& description,
                    void (*write_public_file)(const ExportArguments&)) {
-  auto binding =
-      add_command<ExportArguments>(group, role, description, [=](const ExportArguments& arguments) {
-        if (exists(arguments.output_file)) {
-          throw InputError("{} already exists", arguments.output_file.string());
-        }
-        write_public_file(arguments);
-      });
+  auto binding = add_command<ExportArguments>(group, role, description, write_public_file);
   auto [command, arguments] = binding;
   command.add_option("DIR", arguments.identity_directory, "The identity directory")->required();
   command.add_option("FILE", arguments.output_file, "The public file to create")->required();

@@ -8,6 +8,7 @@
 #include "cli/command_line.h"
 #include "cli/output.h"
 #include "cli/registry_group.h"
+#include "cli/repeated_command.h"
 #include "cli/sync_runner.h"
 #include "platform/clock.h"
 #include "platform/event_loop.h"
@@ -57,9 +58,9 @@ void synchronize_prefixes(const RegistrySession& session, const SyncArguments& a
   if (!refusal.empty())
     throw CommandError(ExitStatus::kIncomplete, "other changes are saved, but " + refusal);
   if (!wait_reason.empty()) throw_timeout(wait_reason);
-  const char* status = saved_count == 0 ? "unchanged" : "complete";
-  if (session.uses_json()) return print_json({{"status", status}, {"revision", revision}});
-  fmt::print("{} at revision {}\n", status, revision);
+  if (saved_count == 0) return print_unchanged({}, revision, session.uses_json());
+  if (session.uses_json()) return print_json({{"status", "complete"}, {"revision", revision}});
+  fmt::print("complete at revision {}\n", revision);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "cli/command_line.h"
 #include "cli/output.h"
+#include "cli/repeated_command.h"
 #include "config/identity.h"
 #include "config/public_files.h"
 #include "platform/clock.h"
@@ -166,6 +167,8 @@ ChangeResult RegistrySession::submit_request(const ChangeRequest& request) const
 
 void RegistrySession::submit_changes(std::vector<Change> changes) const {
   const ChangeRequest request{options_.idempotency_key, std::move(changes)};
+  if (const auto revision = find_unchanged_revision(*this, request))
+    return print_unchanged(describe_changes(request.changes), *revision, uses_json());
   report_result(request, submit_request(request));
 }
 
@@ -184,15 +187,19 @@ void RegistrySession::report_result(const ChangeRequest& request,
 }
 
 void RegistrySession::wait_for_ledger(const LedgerCondition& condition) const try {
+  wait_until_met([&] { return condition(read_ledger().ledger); });
+} catch (const RegistryUnavailableError& error) {
+  throw_timeout(error.what());
+}
+
+void RegistrySession::wait_until_met(const std::function<std::string()>& find_wait_reason) const {
   for (std::string previous_wait_reason;; std::this_thread::sleep_for(kPollInterval)) {
-    const std::string wait_reason = condition(read_ledger().ledger);
+    const std::string wait_reason = find_wait_reason();
     if (wait_reason.empty()) return;
     if (get_remaining_time() < 2 * kPollInterval) throw_timeout(wait_reason);
     if (std::exchange(previous_wait_reason, wait_reason) != wait_reason)
       report_progress(wait_reason);
   }
-} catch (const RegistryUnavailableError& error) {
-  throw_timeout(error.what());
 }
 
 }  // namespace zanmere

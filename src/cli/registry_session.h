@@ -83,10 +83,13 @@ class RegistrySession {
   }
 
   /// Submits `changes` as one revision and prints the result. Returns only if they are complete.
+  /// Changes that are already in force are not submitted (see repeated_command.h).
   void submit_changes(std::vector<Change> changes) const;
 
   /// Polls until `condition` is met. At the deadline, fails with `ExitStatus::kIncomplete`.
   void wait_for_ledger(const LedgerCondition& condition) const;
+  /// The same for a condition that makes its own requests.
+  void wait_until_met(const std::function<std::string()>& find_wait_reason) const;
 
  private:
   /// Prints `result`, and returns only if the change is complete.

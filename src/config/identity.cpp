@@ -85,9 +85,12 @@ ExchangeKey read_exchange_key(const Path& path) {
 
 }  // namespace
 
+bool has_identity(const Path& directory) { return exists(directory / kSigningFileName); }
+
 Identity create_identity(const Path& directory, Durability durability) {
   const Path signing_path = directory / kSigningFileName;
-  if (exists(signing_path)) throw InputError("{}: an identity already exists", directory.string());
+  if (has_identity(directory))
+    throw InputError("{}: an identity already exists", directory.string());
   create_private_directory(directory, durability);
   // The signing key comes last, so that an interrupted call can be repeated.
   const ExchangeKey exchange_key = create_exchange_key(directory, durability);

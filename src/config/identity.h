@@ -16,6 +16,9 @@ struct Identity {
   std::vector<ExchangeKey> exchange_keys;
 };
 
+/// Returns whether `directory` has a signing key.
+[[nodiscard]] bool has_identity(const Path& directory);
+
 /// Creates `directory` if needed and writes a new signing key and exchange key.
 /// Throws `InputError` if it already has a signing key.
 Identity create_identity(const Path& directory, Durability durability = Durability::kDurable);

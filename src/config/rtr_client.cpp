@@ -103,9 +103,15 @@ class RtrClient::Connection {
 };
 
 RtrClient::RtrClient(std::string host, std::uint16_t port)
-    : host_(std::move(host)), port_(std::to_string(port)) {}
+    : host_(std::move(host)), port_(std::to_string(port)), error_stream_(stderr) {
+  // Debian's librtr prints several debug lines to `stderr` for each query, and has no switch.
+  stderr = fopencookie(nullptr, "w", {});
+}
 
-RtrClient::~RtrClient() = default;
+RtrClient::~RtrClient() {
+  connection_.reset();
+  std::fclose(std::exchange(stderr, error_stream_));
+}
 
 std::optional<CacheSnapshot> RtrClient::poll(BootTime now) {
   if (!connection_) {

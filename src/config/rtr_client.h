@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdio>
 #include <memory>
 #include <optional>
 #include <string>
@@ -19,6 +20,7 @@ struct CacheSnapshot {
 };
 
 /// Follows one RPKI cache over RTR (RFC 8210) on TCP, with librtr. It asks the cache every second.
+/// While it exists, the C stream `stderr` discards its output. The log is not affected.
 class RtrClient {
  public:
   /// `host` is a name or an address.
@@ -40,6 +42,7 @@ class RtrClient {
 
   std::string host_;
   std::string port_;
+  std::FILE* error_stream_;
   std::unique_ptr<Connection> connection_;
   BootTime next_connection_time_ = BootTime::min();
   std::string_view failure_;

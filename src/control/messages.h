@@ -179,6 +179,8 @@ struct Receipt {
   Revision revision = 0;
 };
 
+constexpr ProtocolVersion kFollowerReadVersion = 5;
+
 /// Asks for a linearizable read. A connection has one `LedgerRequest` or `SignedRequest` at a time.
 struct LedgerRequest {
   /// Honoured for administrators of the whole alliance only.
@@ -201,6 +203,8 @@ struct LedgerRequest {
   std::optional<SetStage> surveyed_change;
   /// Asks for `LedgerReply::health_records`.
   bool needs_health = false;
+  /// Any ready replica answers at once from its own ledger, and honours only `address_scope`.
+  bool accepts_follower = false;
 };
 
 struct RouterProgress {
@@ -231,6 +235,8 @@ struct LedgerReply {
   std::optional<TrafficSurvey> survey;
   /// The routers that the client may see (see `HealthProbe`).
   std::optional<std::vector<HealthRecord>> health_records;
+  /// The leader receives the grants of a parent that lists this alliance.
+  bool follows_parent = false;
 };
 
 /// Router to the leader of its upper alliance, after each election or connection and whenever a

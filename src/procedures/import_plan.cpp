@@ -56,6 +56,7 @@ class ImportPlanner {
     plan_.withdrawn = withdrawn.to_vector();
     plan_.excluded = (foreign - shared_ - lasting_exclusions).to_prefixes();
     plan_.included = select_inclusions(matches, scope, candidates).to_prefixes();
+    skip_excluded_additions(lasting_exclusions - RangeSet(plan_.included));
     report_conflicts(kept, foreign, RangeSet(kept.add_elements(added)));
     report_ancestors_exclusions((matches.kept | matches.added) & scope);
     plan_.ranges = scope | RangeSet(participant_.draining_prefixes);
@@ -137,6 +138,17 @@ class ImportPlanner {
       }
     }
     return added.finish_list();
+  }
+
+  /// Other networks' ROAs can cover all of a new prefix. The registry refuses such an addition.
+  void skip_excluded_additions(const RangeSet& excluded) {
+    const auto is_excluded = [&](const Prefix& prefix) { return excluded.contains(prefix); };
+    for (const Prefix& prefix : plan_.added) {
+      if (is_excluded(prefix))
+        add_note(prefix, ImportReason::kExcluded, "not registering", "all of it stays excluded");
+    }
+    std::erase_if(plan_.added, is_excluded);
+    std::erase_if(plan_.announced, is_excluded);
   }
 
   [[nodiscard]] PrefixList select_announcements(const PrefixList& added) const {

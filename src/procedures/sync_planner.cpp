@@ -203,6 +203,8 @@ void SyncPlanner::plan_registration(Subject& subject, const AllianceState& state
   // An exclusion ends the tagging of its addresses, which only an administrator may decide.
   const RangeSet excluded(import.excluded);
   import.excluded = (excluded - select_tagged(state, excluded)).to_prefixes();
+  const RangeSet tagged = select_tagged(state, RangeSet(import.native));
+  std::erase_if(import.native, [&](const Prefix& prefix) { return tagged.contains(prefix); });
   report_notes(import.notes, subject.source, state, participant, plan);
 
   const std::vector<Prefix> added = import.added;
@@ -231,8 +233,8 @@ void SyncPlanner::plan_enforcement(const Subject& subject, const AllianceState& 
                                    const Participant& participant, WallTime now,
                                    SyncPlan& plan) const {
   const ParticipantMemory& memory = memory_.participants.at(participant.name);
-  const PrefixList due = select_common(select_started(memory.trials, now - config_.enforcement_delay),
-      subject.source.prefixes);
+  const PrefixList due = select_common(
+      select_started(memory.trials, now - config_.enforcement_delay), subject.source.prefixes);
   if (due.empty()) return;
   // Enforcement would drop the packets of another network that has a ROA.
   const RangeSet ranges = (RangeSet(due) & memory.unenforced & collect_settled_trials(state)) -

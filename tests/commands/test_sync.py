@@ -74,8 +74,9 @@ def test_three_levels_follow_a_roa_from_its_creation_to_its_expiry(lab, cache, t
         cache.publish_roas(FOREIGN_ROAS + OWN_ROAS)
         for prefix in IPV4_PREFIX, IPV6_PREFIX:
             wait_for_row(region, prefix, "owned", "enforced")
-        with Traffic([member.replace(prefixes=[IPV4_PREFIX, IPV6_PREFIX]), remote_member]) as traffic:
-            pass
+        sender = member.replace(prefixes=[IPV4_PREFIX, IPV6_PREFIX])
+        with Traffic([sender, remote_member]) as traffic:
+            traffic.wait_for_delivery()
         traffic.report.assert_delivered()
 
         nested_roa = (OTHER_AS, "2001:db8:aa:100::/56")
@@ -86,9 +87,10 @@ def test_three_levels_follow_a_roa_from_its_creation_to_its_expiry(lab, cache, t
         cache.publish_roas(FOREIGN_ROAS[10:] + OWN_ROAS[1:] + [nested_roa])
         cache.start()
         wait_for_line(log_path, "alert: the cache may lack a trust anchor")
-        assert [read_row(region, prefix) for prefix in (IPV4_PREFIX, IPV6_PREFIX, nested_roa[1])] == [
-            ("owned", "enforced"), ("owned", "enforced"), None]
+        for prefix in IPV4_PREFIX, IPV6_PREFIX:
+            assert read_row(region, prefix) == ("owned", "enforced")
 
+        assert "RTR Socket" not in log_path.read_text()
         cache.publish_roas(FOREIGN_ROAS + OWN_ROAS[1:])
         for alliance, _ in levels:
             wait_for_row(alliance, IPV4_PREFIX, "native", None)

@@ -46,7 +46,7 @@ def test_identity_is_never_overwritten(tmp_path):
     create_identity(tmp_path / "alice", "admin")
     key_file = tmp_path / "alice/signing.pem"
     key = key_file.read_bytes()
-    run_zanmere("identity", "create", tmp_path / "alice", expected_status=1)
+    run_zanmere("identity", "create", tmp_path / "alice")
     run_zanmere("identity", "export", "admin", tmp_path / "alice", key_file, expected_status=1)
     assert key_file.read_bytes() == key
 

@@ -53,26 +53,6 @@ void record_removals(Ledger& ledger, AllianceState& next) {
   }
 }
 
-Completion get_completion(const AllianceState& previous, const Change& change) {
-  if (std::holds_alternative<AttachParent>(change)) return Completion::kAttached;
-  const auto* update = std::get_if<UpdatePrefixes>(&change);
-  const bool adds_prefixes = update != nullptr && update->action == PrefixAction::kAdd;
-  if (update != nullptr && !adds_prefixes &&
-      (update->is_import || update->action == PrefixAction::kPassNatively))
-    return Completion::kSettled;
-  if (adds_prefixes && previous.active_version >= kProtocolVersion4) {
-    // A participant that has routers may use the prefixes as soon as the request is complete.
-    const Participant* participant = previous.find_participant(update->participant);
-    if (participant != nullptr && !participant->routers.empty()) return Completion::kSettled;
-  }
-  const bool takes_nothing_from_routers = adds_prefixes ||
-                                          std::holds_alternative<AddParticipant>(change) ||
-                                          std::holds_alternative<AddRouter>(change) ||
-                                          std::holds_alternative<AddAdministrator>(change) ||
-                                          std::holds_alternative<RevokeAdministrator>(change);
-  return takes_nothing_from_routers ? Completion::kSaved : Completion::kConfirmed;
-}
-
 bool has_new_pending_ranges(const AllianceState& previous, const AllianceState& state) {
   return std::ranges::any_of(state.participants, [&](const Participant& participant) {
     if (participant.pending.empty()) return false;
@@ -249,6 +229,26 @@ bool withdraw_drained_prefixes(Ledger& ledger) {
 }
 
 }  // namespace
+
+Completion get_completion(const AllianceState& previous, const Change& change) {
+  if (std::holds_alternative<AttachParent>(change)) return Completion::kAttached;
+  const auto* update = std::get_if<UpdatePrefixes>(&change);
+  const bool adds_prefixes = update != nullptr && update->action == PrefixAction::kAdd;
+  if (update != nullptr && !adds_prefixes &&
+      (update->is_import || update->action == PrefixAction::kPassNatively))
+    return Completion::kSettled;
+  if (adds_prefixes && previous.active_version >= kProtocolVersion4) {
+    // A participant that has routers may use the prefixes as soon as the request is complete.
+    const Participant* participant = previous.find_participant(update->participant);
+    if (participant != nullptr && !participant->routers.empty()) return Completion::kSettled;
+  }
+  const bool takes_nothing_from_routers = adds_prefixes ||
+                                          std::holds_alternative<AddParticipant>(change) ||
+                                          std::holds_alternative<AddRouter>(change) ||
+                                          std::holds_alternative<AddAdministrator>(change) ||
+                                          std::holds_alternative<RevokeAdministrator>(change);
+  return takes_nothing_from_routers ? Completion::kSaved : Completion::kConfirmed;
+}
 
 AllianceState commit_revision(Ledger& ledger, AllianceState next) {
   start_stage_alignment(ledger.state, next);

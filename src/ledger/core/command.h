@@ -184,6 +184,9 @@ struct RequestOutcome {
 /// Returns the next revision of `state` with `grant` applied and ownership not yet updated.
 [[nodiscard]] AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& grant);
 
+/// Returns the least that the completion of `change` waits for.
+[[nodiscard]] Completion get_completion(const AllianceState& previous, const Change& change);
+
 /// Derives the rest of `next`, makes it the current state and returns the previous one.
 AllianceState commit_revision(Ledger& ledger, AllianceState next);
 

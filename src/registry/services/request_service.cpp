@@ -138,7 +138,8 @@ bool RequestService::handle_message(ConnectionId connection, const PublicKey& cl
   if (change == nullptr && read == nullptr) return false;
   if (!std::holds_alternative<std::monostate>(session.phase))
     throw InputError("a request is already in progress");
-  if (!context_.is_leader ||
+  const bool is_local_read = read != nullptr && read->accepts_follower && context_.is_ready;
+  if ((!context_.is_leader && !is_local_read) ||
       (context_.has_lost_history && (read == nullptr || is_listing(*read))) ||
       (read != nullptr && !context_.certifier.is_verified())) {
     // See `RegistryClient::read_descriptor`.
@@ -163,6 +164,10 @@ void RequestService::start_read(ConnectionId connection, const PublicKey& client
     return context_.send_message(connection,
                                  Redirect{.reason = describe_excess("the key", "reads", kReadRate),
                                           .release = get_own_release()});
+  }
+  if (request.accepts_follower) {
+    return context_.send_message(
+        connection, make_ledger_reply({0, {.address_scope = request.address_scope}}, now.boot));
   }
   if (is_administrator && !request.previewed_changes.empty())
     return examine_request(client_key, session, {{.changes = std::move(request.previewed_changes)}},
@@ -494,6 +499,7 @@ LedgerReply RequestService::make_ledger_reply(const RequestSession::Reading& rea
   });
   reply.release = get_own_release();
   reply.node_releases = context_.versions.releases;
+  reply.follows_parent = parent_.can_apply_grants() && !parent_.get_attachment_conflict();
   return reply;
 }
 

@@ -112,6 +112,16 @@ class ImportFederationTest : public testing::TestWithParam<int> {
   std::optional<Address> watched_address;
 };
 
+TEST_P(ImportFederationTest, NewPrefixThatOtherRoasCoverCompletelyIsNoRefusal) {
+  Rows rows{{1, kKept}, {9, "10.1.4.0/24"}, {9, kNested}};
+  import_downwards(1, rows);
+  rows.emplace_back(1, "10.1.4.0/23");
+
+  import_downwards(1, rows);
+
+  EXPECT_EQ(describe_prefix(kNested), "unprotected");
+}
+
 TEST_P(ImportFederationTest, ExpiredPrefixBecomesNativeAndReturnsWithoutLoss) {
   import_downwards(1, {{1, kKept}, {1, kOther}});
   watched_address = parse_prefix(kOther).address;
