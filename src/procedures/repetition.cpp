@@ -243,6 +243,9 @@ std::optional<RangeSet> find_change_scope(const std::vector<Change>& changes) {
 }
 
 bool has_changes(const AllianceState& state, const std::vector<Change>& changes) {
+  // Before that version, a repetition has effects that only the audit log records, such as the
+  // approval of an endpoint.
+  if (state.active_version < kProtocolVersion4) return false;
   const ChangeMatcher matcher(state);
   return std::ranges::all_of(changes,
                              [&](const Change& change) { return std::visit(matcher, change); });

@@ -152,7 +152,10 @@ void DataPlane::publish_kernel_rules(bool has_new_inputs) {
 }
 
 void DataPlane::set_kernel_table(int map_descriptor) {
+  kernel_drops_.reset();
   kernel_table_.emplace(map_descriptor);
+  kernel_drops_.emplace(kernel_table_->get_shared_table())
+      .set_sampling_interval(sampling_interval_);
   publish_kernel_rules(/*has_new_inputs=*/true);
 }
 

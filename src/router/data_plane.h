@@ -19,6 +19,7 @@
 #include "router/inside_routes.h"
 #include "router/link_stations.h"
 #include "router/snapshot_cell.h"
+#include "router/telemetry/kernel_drop_reader.h"
 #include "router/worker.h"
 #include "signaling/signal_queues.h"
 
@@ -147,6 +148,8 @@ class DataPlane {
   std::vector<ForwardingCounters> counters_;
   Endpoint outside_;
   std::optional<gateway::KernelTable> kernel_table_;
+  /// It reads the memory of `kernel_table_`.
+  std::optional<KernelDropReader> kernel_drops_;
   std::uint32_t sampling_interval_ = 0;
   InsideRouteTracker route_tracker_;
   DestinationTracker destination_tracker_;

@@ -29,9 +29,7 @@ bpf::SharedTable::Source describe_source(const AddressTable& addresses,
 
 KernelTable::KernelTable(int map_descriptor)
     : table_(map_value<bpf::SharedTable>(map_descriptor)),
-      inherited_deadline_(Duration(load_word(table_->lease_deadline_ns))) {
-  initial_drop_counts_ = read_drop_counts();
-}
+      inherited_deadline_(Duration(load_word(table_->lease_deadline_ns))) {}
 
 bool KernelTable::keeps_inherited_table(const AddressTable& addresses,
                                         const Authorization& authorization, Instant now) {
@@ -105,16 +103,6 @@ bool KernelTable::poll(const Authorization& authorization, bool are_siblings_rea
   if (!matrix_ || load_word(table_->generation) != generation_) return true;
   store_word(table_->process_deadline_ns, to_nanoseconds(now.boot + kLeaseDuration));
   return authorization.is_clock_valid(now) != was_clock_valid_;
-}
-
-std::array<std::uint64_t, kDropLabels.size()> KernelTable::read_drop_counts() const {
-  std::array<std::uint64_t, kDropLabels.size()> counts{};
-  for (std::size_t reason = 0; reason < counts.size(); ++reason) {
-    for (auto& cpu_counts : table_->drop_counts)
-      counts[reason] += load_word(cpu_counts[reason].packet_count);
-    counts[reason] -= initial_drop_counts_[reason];
-  }
-  return counts;
 }
 
 }  // namespace zanmere::gateway

@@ -23,8 +23,6 @@ class KernelTable {
   [[nodiscard]] bool poll(const Authorization& authorization, bool are_siblings_ready, Instant now);
 
   [[nodiscard]] bpf::SharedTable& get_shared_table() const { return *table_; }
-  /// Returns, by reason, the packets that the kernel has dropped since the construction.
-  [[nodiscard]] std::array<std::uint64_t, kDropLabels.size()> read_drop_counts() const;
 
  private:
   /// Returns whether the table of the previous process is the better one.
@@ -35,7 +33,6 @@ class KernelTable {
                           Instant now);
 
   std::shared_ptr<bpf::SharedTable> table_;
-  std::array<std::uint64_t, kDropLabels.size()> initial_drop_counts_{};
   /// The end of the previous process's lease. It covers every later state of the same alliance.
   BootTime inherited_deadline_;
   /// Absent until this process has published.

@@ -7,7 +7,7 @@ namespace zanmere {
 
 DropTotals DataPlane::read_drop_totals() const {
   DropTotals totals;
-  if (kernel_table_) totals.packet_counts = kernel_table_->read_drop_counts();
+  if (kernel_drops_) kernel_drops_->add_drop_totals(totals);
   const PortStatistics statistics = ports_->read_statistics();
   totals.packet_counts[static_cast<std::size_t>(DropReason::kQueueTimeout)] +=
       statistics.timeout_count;
@@ -25,6 +25,7 @@ DropTotals DataPlane::read_drop_totals() const {
 void DataPlane::set_sampling_interval(std::uint32_t interval) {
   sampling_interval_ = interval;
   for (ForwardingCounters& counters : counters_) counters.flow_sampler.set_interval(interval);
+  if (kernel_drops_) kernel_drops_->set_sampling_interval(interval);
 }
 
 std::vector<FlowSample> DataPlane::take_flow_samples(std::size_t max_count) {
@@ -34,11 +35,12 @@ std::vector<FlowSample> DataPlane::take_flow_samples(std::size_t max_count) {
     counters_[index].flow_sampler.take_samples(
         (max_count - samples.size()) / (counters_.size() - index), samples);
   }
+  if (kernel_drops_) kernel_drops_->take_samples(read_clocks().wall, samples);
   return samples;
 }
 
 std::uint64_t DataPlane::count_lost_samples() const {
-  std::uint64_t count = 0;
+  std::uint64_t count = kernel_drops_ ? kernel_drops_->get_lost_count() : 0;
   for (const ForwardingCounters& counters : counters_)
     count += counters.flow_sampler.get_lost_count();
   return count;

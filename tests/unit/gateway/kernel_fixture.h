@@ -69,7 +69,11 @@ struct KernelFixture : RulesFixture {
     output_mark = context.mark;
     if (run.retval == TC_ACT_REDIRECT) return "redirect";
     if (run.retval != TC_ACT_SHOT) return "pass";
-    const auto previous = std::exchange(drop_counts, kernel_table->read_drop_counts());
+    const auto previous = std::exchange(drop_counts, {});
+    for (const auto& cpu_counts : shared->drop_counts) {
+      for (std::size_t index = 0; index < drop_counts.size(); ++index)
+        drop_counts[index] += cpu_counts[index].packet_count;
+    }
     const auto reason = std::ranges::mismatch(previous, drop_counts).in1;
     return reason == previous.end() ? "uncounted"
                                     : std::string(kDropLabels[reason - previous.begin()]);
