@@ -46,16 +46,25 @@ ring with all probes. A border therefore probes every sibling when a whole parti
 1,024 buckets suffice: 16 per border. The first test of the balance used one pair of addresses, and the busiest border had 2.1 times the mean. After the
 first hop, the 8 bits of the lane stand for the ports, so one pair has 256 groups of flows. With 256 pairs, the simulation gives 1.10.
 
-A lab with 64 borders in each of two alliances, 143 processes, misses the goal of 1.25. Its 8 to 12 CPUs were shared with compilers, at a load average of 45 to 104
-on 32 CPUs, and the median delay was 24 to 32 ms. No idle run exists yet.
+A lab with 64 borders in each of two alliances, 143 processes, first gave 2.1 to 2.9. Four kills of a border lost none of 300,000 packets. We suspected the preference
+for near routers, and that was wrong. There were two causes.
 
-| Packets/s | Ready after | Busiest against the mean, in two runs of 8 s and both alliances | Lost when a border is killed, twice | Longest delay then |
-|---|---|---|---|---|
-| 10,000 | 5.9 s | 2.1 to 2.9 | 0 of 100,000 | 1.2 s |
-| 20,000 | 4.6 s | 2.2 to 2.8 | 0 of 200,000 | 1.3 s |
+**The workload.** The largest of `lab load`'s 65,536 flows has 2.4% of the packets, which alone is 1.54 times a border's mean. The median border had 0.93, and only two or three
+were far above it. No rule that keeps a flow on one border can reach 1.25 with that load, so `--flow-exponent 0` now gives equal flows.
 
-The likely cause is the preference for near routers. `nearer_count` is a strict rank, so the few borders with the lowest `min_rtt` take all flows, and the lowest
-of 64 noisy minima is clearly below most others. That is a guess. Repeat the run on idle CPUs, and then without that preference.
+**The load shedder on a saturated host.** It took the wait for a CPU for a queue, and withheld up to 96% of each border's flows, at random times. It now ignores round trips while
+the own worker lacks CPU time, as the preference for near routers already did. These are runs of 6 s with equal flows on 6 shared CPUs, at a median delay of 32 to 164 ms.
+Each range covers both alliances, twice at 10,000 packets/s and once at 200,000.
+
+| Rule | Busiest against the mean |
+|---|---|
+| Before | 1.31 to 2.23 |
+| Without the preference for near routers | 1.27 to 2.49 |
+| The mean load omits routers without recent samples | 1.20 to 2.04 |
+| Without shedding | 1.07 to 1.12 |
+| **No queue is inferred while the own worker lacks CPU time** | 1.08 to 1.12 |
+
+On 12 CPUs of their own, the old rule gave 1.10 to 1.17 up to 50,000 packets/s, and up to 1.82 at 500,000.
 
 ## Not measured
 

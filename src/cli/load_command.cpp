@@ -95,9 +95,11 @@ void run_load_command(LoadCommandOptions options) {
 
   const LoadResult result{
       .run = {.random_seed = options.load.random_seed,
-              .parameters = fmt::format("--start-at {} --rate {} --duration {} --flows {}",
-                                        options.start_unix_time.value_or(0), options.load.rate_pps,
-                                        options.duration_seconds, options.selection.flow_count),
+              .parameters =
+                  fmt::format("--start-at {} --rate {} --duration {} --flows {} --flow-exponent {}",
+                              options.start_unix_time.value_or(0), options.load.rate_pps,
+                              options.duration_seconds, options.selection.flow_count,
+                              options.selection.flow_exponent),
               .member_names = lab_scenario.member_names,
               .member_hosts = {lab_scenario.member_hosts.begin(), lab_scenario.member_hosts.end()}},
       .hosts = {lab.manifest.local_host},
@@ -153,6 +155,11 @@ void add_load_commands(CLI::App& lab) {
   command.add_option("--exclude", options.selection.exclusions, "Members or alliances to omit");
   command.add_option("--flows", options.selection.flow_count, "Number of flows")
       ->check(CLI::Range(std::size_t{1}, kMaxFlowCount))
+      ->capture_default_str();
+  command
+      .add_option("--flow-exponent", options.selection.flow_exponent,
+                  "Zipf exponent of the flows' rates; 0 makes them equal")
+      ->check(CLI::Range(0.0, 2.0))
       ->capture_default_str();
   command
       .add_option("--threads", options.thread_count,

@@ -154,3 +154,27 @@ def test_drained_border_can_be_killed_without_loss(lab):
         traffic.wait_for_delivery()
 
     traffic.report.assert_delivered()
+
+
+@pytest.mark.long
+def test_sixty_four_borders_share_the_load_and_killing_one_loses_nothing(lab, tmp_path):
+    members_file = tmp_path / "members.csv"
+    members_file.write_text("alliance,member,prefix\n/a,a0,10.0.0.0/24\n/b,b0,10.1.0.0/24\n")
+    lab.up("--members", members_file, "--borders", 64)
+
+    # The largest flow of the default distribution alone is 1.54 times a border's mean.
+    def run_load():
+        return json.loads(lab.run("load", "--json", "--rate", 10_000, "--duration", 8,
+                                  "--flow-exponent", 0).stdout)
+
+    assert run_load()["lost_count"] == 0
+    for alliance in ("/a", "/b"):
+        counts = [border.forwarded_count for border in lab.list_nodes("border", alliance)]
+        assert len(counts) == 64
+        assert max(counts) < 1.25 * sum(counts) / 64, f"{alliance=} {counts=}"
+
+    with ThreadPoolExecutor(1) as executor:
+        load = executor.submit(run_load)
+        time.sleep(3)
+        lab.kill("a-border0")
+        assert load.result()["lost_count"] == 0

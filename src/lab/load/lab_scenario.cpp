@@ -131,7 +131,8 @@ LabScenario make_lab_scenario(const Lab& lab, const TrafficSelection& selection,
     result.member_names.push_back(node->name);
     networks.push_back(network);
   }
-  result.scenario.flows = generate_flows(networks, selection.flow_count, random_seed);
+  result.scenario.flows =
+      generate_flows(networks, selection.flow_count, random_seed, selection.flow_exponent);
   std::set<Address> hosts;
   for (const LabNode& node : lab.manifest.nodes) hosts.insert(node.first_endpoint.address);
   result.scenario.host_index = std::distance(hosts.begin(), hosts.find(lab.manifest.local_host));

@@ -15,6 +15,7 @@ struct TrafficSelection {
   std::vector<std::string> destinations{"/"};
   std::vector<std::string> exclusions;
   std::size_t flow_count = kDefaultFlowCount;
+  double flow_exponent = kDefaultFlowExponent;
 };
 
 struct LabScenario {

@@ -117,7 +117,8 @@ Address draw_address(const RangeSet& ranges, Family family, TrafficRandom& rando
 }
 
 std::vector<TrafficFlow> generate_flows(std::span<const TrafficNetwork> networks,
-                                        std::size_t flow_count, std::uint64_t random_seed) {
+                                        std::size_t flow_count, std::uint64_t random_seed,
+                                        double flow_exponent) {
   TrafficRandom random(random_seed);
   const auto source_order = draw_permutation(networks.size(), random);
   const auto destination_order = draw_permutation(networks.size(), random);
@@ -131,7 +132,7 @@ std::vector<TrafficFlow> generate_flows(std::span<const TrafficNetwork> networks
   double total_weight = 0;
   double ipv6_weight = 0;
   for (std::size_t index = 0; index < flow_count; ++index) {
-    const double weight = compute_zipf_weight(index, kFlowZipfExponent);
+    const double weight = compute_zipf_weight(index, flow_exponent);
     total_weight += weight;
     // A random choice would let the few heaviest flows move the share by several percent.
     const bool is_below_share = ipv6_weight + weight / 2 < kIpv6Share * total_weight;

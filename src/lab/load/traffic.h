@@ -18,7 +18,7 @@ constexpr double kIpv6Share = 0.3;
 constexpr double kNetworkZipfExponent = 1.0;
 constexpr std::size_t kDefaultFlowCount = 65'536;
 /// The largest of `kDefaultFlowCount` flows then carries 2.4% of the packets.
-constexpr double kFlowZipfExponent = 0.8;
+constexpr double kDefaultFlowExponent = 0.8;
 
 constexpr std::size_t kMinTestPacketSize = 64;
 constexpr std::size_t kMaxTestPacketSize = 1400;
@@ -58,6 +58,7 @@ struct TrafficFlow {
 /// Throws `InputError` if no source has a destination in one of its address families.
 [[nodiscard]] std::vector<TrafficFlow> generate_flows(std::span<const TrafficNetwork> networks,
                                                       std::size_t flow_count,
-                                                      std::uint64_t random_seed);
+                                                      std::uint64_t random_seed,
+                                                      double flow_exponent = kDefaultFlowExponent);
 
 }  // namespace zanmere

@@ -58,7 +58,9 @@ void PathQuality::record_round_trip(Duration sample, float utilization, BootTime
   // The first samples weigh more, because they decide whether the peer gets any further traffic.
   jitter_ += (std::min(sample - get_min_rtt(), kImpreciseMinRttMargin) - jitter_) /
              std::min(previous_sample_count_ + window_sample_count_, kJitterSampleCount);
-  shedder_.record_sample(utilization, sample, get_min_rtt(), now);
+  // While the own worker lacks CPU time, round trips measure the scheduler and not a queue.
+  shedder_.record_sample(utilization, is_own_worker_starved_ ? get_min_rtt() : sample,
+                         get_min_rtt(), now);
 }
 
 void PathQuality::update_shed_flows(float mean_load, BootTime now) noexcept {

@@ -108,6 +108,22 @@ TEST(CapacityTest, UnequalBordersEachGetWhatTheyCanCarry) {
   EXPECT_LT(measurement.move_count, kLightFlowCount / 10);
 }
 
+TEST(CapacityTest, SendersThatWaitForACpuMoveNoFlows) {
+  BorderNetwork network(std::vector(12, 0));
+  for (PathRouter& router : network.routers) router.counters.scheduling_delay = 2ms;
+  // The processes of one host wait for a CPU for different times, which change slowly.
+  std::array<Duration, 12> delays{};
+  network.get_delay = [&](const PathRouter& sender, const PathRouter& receiver) {
+    return sender.stage == kStage && receiver.stage < kStage ? delays[sender.index] : Duration(1ms);
+  };
+  network.measure_traffic(1s, 6000);
+
+  for (int count = 0; count < 16; ++count) {
+    for (Duration& delay : delays) delay = network.scheduler.draw_duration({}, 20ms);
+    EXPECT_EQ(network.measure_traffic(400ms, 6000).move_count, 0) << "count=" << count;
+  }
+}
+
 TEST(CapacityTest, LightFlowsAreMovedForHeavyOnes) {
   BorderNetwork network(std::vector(6, 1500));
   // Each of three flows takes 30% of a border's capacity.
