@@ -31,14 +31,14 @@ class Trial:
     max_member_utilization: float
 
 
-def start_lab(lab: Lab, pair_count: int, border_count: int) -> None:
+def start_lab(lab: Lab, pair_count: int, border_count: int, use_dpdk: bool = True) -> None:
     rows = ["alliance,member,prefix"]
     for index in range(pair_count):
         for block, member in enumerate((f"/a,sender{index}", f"/,receiver{index}")):
             rows += [f"{member},10.{block}.{index}.0/24", f"{member},fd00:{block}:{index}::/48"]
     members_file = lab.directory / "members.csv"
     members_file.write_text("\n".join(rows))
-    lab.run("up", "--members", members_file, "--borders", border_count, "--dpdk")
+    lab.run("up", "--members", members_file, "--borders", border_count, *["--dpdk"] * use_dpdk)
 
 
 def fetch_counters(lab: Lab, kind: str) -> list[tuple[int, float]]:

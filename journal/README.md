@@ -40,6 +40,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 
 - [Recovery instead of detection](design/recovery.md)
 - [Border failover](design/failover.md)
+- [Detecting a border's failure by round trips](design/failure-detection.md)
 - [Dividing flows among borders](design/border-selection.md)
 - [64 borders per alliance](design/many-borders.md)
 - [A second copy instead of a loss](design/member-routers.md)

@@ -108,6 +108,7 @@ class Neighbor {
   [[nodiscard]] Duration get_failure_timeout() const noexcept;
 
   PathQuality quality;
+  StallAllowance stall_allowance;
   SiblingReports sibling_reports;
   ClassStreams class_streams;
   KeyCache keys;

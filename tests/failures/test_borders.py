@@ -75,7 +75,7 @@ def test_border_failure_loses_nothing_at_a_high_rate(lab, alliance, fault, repai
 
 @pytest.mark.long
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_border_failure_delays_no_packet_by_over_100_ms(lab, fault):
+def test_border_failure_delays_no_packet_by_over_50_ms(lab, fault):
     lab.up("--shape", "2x1x1")
     border = lab.list_nodes("border", "/t0")[0]
     with ThreadPoolExecutor() as executor:
@@ -85,7 +85,7 @@ def test_border_failure_delays_no_packet_by_over_100_ms(lab, fault):
 
     report = json.loads(load.result().stdout)
     assert report["lost_count"] == 0
-    assert 50_000 < report["max_us"] <= 100_000
+    assert 10_000 < report["max_us"] <= 50_000
 
 
 def overflow_queue(router):

@@ -31,7 +31,8 @@ std::uint32_t StreamWriter::prepare_channel(const BatchContext& context, Channel
   if (search.is_round_due() && !stream.is_down()) [[unlikely]] {
     neighbors_.activate_channel(channel, now);
   } else if (!stream.get_oldest_send_time()) {
-    neighbors_.activate_channel(channel, now + channel.neighbor.quality.get_timeout());
+    const Duration round_trip = channel.neighbor.quality.get_round_trip().value_or(Duration());
+    neighbors_.activate_channel(channel, now + round_trip + kMaxAcknowledgementDelay);
   }
   return stream.reserve_datagrams();
 }

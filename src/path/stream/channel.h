@@ -2,6 +2,7 @@
 
 #include "path/encoding/bundler.h"
 #include "path/queue/fair_queue.h"
+#include "path/selection/silence_probe.h"
 #include "path/stream/incoming_streams.h"
 #include "path/stream/outgoing_stream.h"
 #include "path/stream/path_quality.h"
@@ -119,6 +120,7 @@ class alignas(2 * kCacheLineSize) Channel {
   const std::uint8_t peer_worker_index;
   AcknowledgementTimer acknowledgement_timer;
   BootTime tail_probe_time;
+  SilenceProbe silence_probe;
   /// When the peer last acknowledged datagrams of `outgoing`, even after their timeout.
   BootTime last_answer_time;
   /// The timeout that took `outgoing` down justifies a rewind, which has not happened yet.

@@ -97,6 +97,14 @@ class OutgoingStream {
     return datagrams_.get_item(oldest_position_).time;
   }
 
+  /// Returns when a datagram was sent that follows all acknowledged and expired ones by `offset`.
+  [[nodiscard]] std::optional<BootTime> find_unanswered_send_time(
+      std::uint32_t offset) const noexcept {
+    const StreamPosition position = std::max(oldest_position_, acknowledged_end_) + offset;
+    if (position >= get_next_position()) return std::nullopt;
+    return datagrams_.get_item(position).time;
+  }
+
   /// Returns when the newest of the packets that are kept for `retention_time` was acknowledged.
   [[nodiscard]] std::optional<BootTime> get_newest_retention_start() const noexcept {
     return newest_retention_start_;

@@ -1,5 +1,7 @@
 #include "path/stream/path_monitor.h"
 
+#include "path/selection/failure_detector.h"
+
 namespace zanmere {
 namespace {
 
@@ -80,6 +82,7 @@ bool PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
         acknowledgement, now.boot, neighbors_.get_retention_pool(), lateness);
     if (!progress) continue;
     channel->last_answer_time = now.boot;
+    end_silence_probe(*channel, now.boot);
     // The channel's deadline has changed, and the MTU search may continue.
     neighbors_.activate_channel(*channel, now.boot);
     update_rate(*channel, header, timestamp, arrival_rate, *progress, now);
@@ -188,8 +191,11 @@ void PathMonitor::poll_channels(const BatchContext& context) {
   neighbors_.poll_active_channels(now, [&](Channel& channel) {
     if (now >= channel.acknowledgement_timer.get_deadline())
       send_acknowledgements(context, channel);
+    const BootTime silence_time = has_usual_timeout(channel.neighbor, now)
+                                      ? poll_silence_probe(context, channel, encoder_)
+                                      : BootTime::max();
     const BootTime expiry_time = expire_datagrams(channel, now);
-    return std::min({expiry_time, prober_.probe_channel(context, channel),
+    return std::min({silence_time, expiry_time, prober_.probe_channel(context, channel),
                      channel.acknowledgement_timer.get_deadline()});
   });
   next_poll_time_ = std::max(neighbors_.get_deadline(), now);
@@ -241,13 +247,19 @@ void PathMonitor::send_acknowledgements(const BatchContext& context, Channel& ch
   }
 }
 
+bool PathMonitor::has_usual_timeout(const Neighbor& peer, BootTime now) const noexcept {
+  return now >= stalls_.get_grace_end_time() && stalls_.get_min_failure_timeout(now) == 0s &&
+         !peer.is_starved() && !congestion_detector_.is_congested(now);
+}
+
 BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
   while (const std::optional<BootTime> send_time = channel.outgoing.get_oldest_send_time()) {
     const Neighbor& peer = channel.neighbor;
     const bool is_silent = channel.outgoing.is_silent();
-    const Duration timeout =
+    const Duration timeout = std::min(
+        channel.silence_probe.get_timeout(*send_time),
         is_silent ? std::max(peer.get_failure_timeout(), stalls_.get_min_failure_timeout(now))
-                  : peer.quality.get_timeout();
+                  : peer.quality.get_timeout());
     const BootTime deadline = std::clamp(stalls_.get_grace_end_time(), *send_time + timeout,
                                          BootTime(*send_time + kTimestampTolerance));
     if (now < deadline && !channel.outgoing.is_overtaken(peer.quality.get_reordering_time(), now))
@@ -273,7 +285,8 @@ void PathMonitor::expire_datagram(Channel& channel, BootTime now) {
   if (datagram.packet_count > 0) neighbor.quality.record_loss(is_unexpected, now);
   if (datagram.packet_count > 0 && is_reported) neighbor.quality.record_reported_loss();
   // A silent or unready peer has probably failed, which says nothing about the own link.
-  if (neighbor.is_ready() && now < neighbor.get_last_reception_time() + kRecentReceptionTime)
+  if (neighbor.is_ready() && !channel.silence_probe.failure_time &&
+      now < neighbor.get_last_reception_time() + kRecentReceptionTime)
     congestion_detector_.record_loss(neighbor.get_peer().owner, now);
   if (neighbor.quality.get_weight(now) != previous_weight ||
       stream.get_failed_paths() != previous_failed_paths) {

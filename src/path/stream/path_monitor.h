@@ -77,6 +77,8 @@ class PathMonitor {
   void update_rate(Channel& channel, const AcknowledgementHeader& header, WallTime timestamp,
                    double arrival_rate, const OutgoingStream::Progress& progress, Instant now);
   void send_acknowledgements(const BatchContext& context, Channel& channel);
+  /// Returns false while a lack of CPU time or the own link may make `peer` seem silent.
+  [[nodiscard]] bool has_usual_timeout(const Neighbor& peer, BootTime now) const noexcept;
   /// Returns when the next datagram expires.
   BootTime expire_datagrams(Channel& channel, BootTime now);
   void expire_datagram(Channel& channel, BootTime now);

@@ -195,9 +195,13 @@ TEST(RecoveryTest, CopiesOfAcknowledgedPacketsAreLimitedTo125000PerSecond) {
   network.send_traffic(40ms, 4us);
   network.scheduler.run_for(25ms);
   PathNetwork::kill_router(network.get_router(1, 0));
-  network.send_traffic(80ms, 1ms);
+  // Only the rewind sends that many copies.
+  for (int count = 0; count < 100 && network.sum_counters(&ForwardingCounters::resent_count) < 50;
+       ++count)
+    network.send_traffic(1ms, 1ms);
+  network.send_traffic(12ms, 1ms);
 
-  // The timeout was at most 13 ms ago, and the border had acknowledged about 5,000 packets.
+  // The rewind began at most 13 ms ago, and the border had acknowledged about 5,000 packets.
   EXPECT_LT(network.sum_counters(&ForwardingCounters::resent_count), 1700);
   EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
   EXPECT_GT(network.sum_counters(&ForwardingCounters::resent_count), 4000);
