@@ -42,9 +42,10 @@ template <typename Key, __u32 Count>
   __u64 index = 0;
 #pragma GCC unroll 16
   for (__u64 step = Count / 2; step > 0; step /= 2) {
-    if (step < size) index += step * is_less(keys[index + step - 1], key);
+    if (step >= size) continue;
+    index += step * is_less(keys[(hide_value(index) & (Count - 2 * step)) + step - 1], key);
   }
-  return index;
+  return hide_value(index) & (Count - 1);
 }
 
 /// The label of the addresses whose page is not in the table.

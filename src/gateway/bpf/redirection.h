@@ -86,10 +86,10 @@ BPF_GLOBAL int drop_packet(__sk_buff* buffer, __u32 size, DropReason reason) {
   const __u64 index = __sync_fetch_and_add(&table->drop_sample_count, 1);
   KernelSample& sample = table->drop_samples[hide_value(index) % kDropSampleCount];
   __sync_lock_test_and_set(&sample.sequence_number, 0);
-  const __u64 header_size = hide_value(size < sizeof sample.header ? size : sizeof sample.header);
-  const bool has_header = header_size > 0 && header_size <= sizeof sample.header &&
-                          load_bytes(buffer, 0, sample.header, header_size);
-  sample.header_size = has_header ? header_size : 0;
+  // Linux 6.1 must see that the size is positive, and learns that from no comparison with 0.
+  const __u64 last = hide_value((size < sizeof sample.header ? size : sizeof sample.header) - 1);
+  const bool fits = last < sizeof sample.header && load_bytes(buffer, 0, sample.header, last + 1);
+  sample.header_size = fits ? last + 1 : 0;
   sample.size = size;
   sample.link_index = buffer->ingress_ifindex;
   sample.reason = static_cast<__u8>(reason);
