@@ -14,6 +14,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [The MAC: AES-128-GMAC with our own carry-less multiplication kernel](design/mac.md)
 - [Tag validation: restarts, keys and queues](design/tag-validation.md)
 - [The receiver's nonce in the data key](design/receiver-nonce.md)
+- [Direct peering: offers through the hierarchy, and a fallback without a state of its own](design/direct-peering.md)
 - [Address lookup: a static B+ tree over intervals](design/address-lookup.md)
 - [Packets per kernel traversal](design/datagram-format.md)
 - [Split packets fill their datagrams](design/split-packets.md)

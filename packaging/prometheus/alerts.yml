@@ -43,6 +43,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A peer does not answer. `router status` names it.
+      - alert: ZanmereDirectPeerInFallback
+        expr: zanmere_direct_peers_in_fallback > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A direct peer's packets pass the borders. `router peers` names the cause.
       - alert: ZanmereRouterOverloaded
         expr: >-
           rate(zanmere_socket_dropped_datagrams_total[2m]) > 0

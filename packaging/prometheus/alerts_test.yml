@@ -66,6 +66,15 @@ tests:
           - {labels: '{alertname="ZanmerePeerDown",instance="faulty"}', value: 1}
   - interval: 1m
     input_series:
+      - {series: 'zanmere_direct_peers_in_fallback{instance="faulty"}', values: '1x30'}
+      - {series: 'zanmere_direct_peers_in_fallback{instance="healthy"}', values: '0x30'}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="ZanmereDirectPeerInFallback",instance="faulty"}', value: 1}
+  - interval: 1m
+    input_series:
       - {series: 'zanmere_socket_dropped_datagrams_total{instance="faulty"}', values: '0+100x30'}
       - {series: 'zanmere_socket_dropped_datagrams_total{instance="healthy"}', values: '100x30'}
       - {series: 'zanmere_device_dropped_packets_total{instance="gateway"}', values: '0+100x30'}

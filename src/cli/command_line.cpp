@@ -65,6 +65,7 @@ void dispatch_command(const std::vector<std::string>& arguments) {
   add_member_commands(app, registry_options);
   add_prefix_commands(app, registry_options);
   add_lab_commands(app);
+  add_peering_commands(app);
 
   try {
     app.parse(std::vector(arguments.rbegin(), arguments.rend()));

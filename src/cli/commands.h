@@ -61,6 +61,8 @@ void add_import_command(const RegistryGroup& group);
 void add_sync_command(const RegistryGroup& group);
 void add_alliance_status_command(const RegistryGroup& group);
 void add_lab_commands(CLI::App& app);
+/// Must follow `add_lab_commands`.
+void add_peering_commands(CLI::App& app);
 void add_load_commands(CLI::App& lab);
 
 }  // namespace zanmere

@@ -5,6 +5,8 @@
 #include <set>
 #include <sstream>
 
+#include "base/search.h"
+
 namespace zanmere {
 namespace {
 
@@ -119,10 +121,17 @@ std::int64_t TomlReader::get_integer(std::string_view key, std::int64_t min, std
   return contains(key) ? get_integer(key, min, max) : default_value;
 }
 
-Path TomlReader::get_path(std::string_view key) const {
-  const std::string text = get_string(key);
-  if (text.empty()) reject_value(key, "the path is empty");
+Path TomlReader::resolve_path(const std::string& text) const {
+  if (text.empty()) throw InputError("the path is empty");
   return (get_directory(table_->document.path) / text).lexically_normal();
+}
+
+Path TomlReader::get_path(std::string_view key) const {
+  return parse_string(key, std::bind_front(&TomlReader::resolve_path, this));
+}
+
+std::vector<Path> TomlReader::get_paths(std::string_view key) const {
+  return parse_strings(key, std::bind_front(&TomlReader::resolve_path, this));
 }
 
 TomlReader TomlReader::get_table(std::string_view key) const {
@@ -210,7 +219,15 @@ void TomlWriter::add_integer(std::string_view key, std::int64_t value) {
 }
 
 void TomlWriter::add_path(std::string_view key, const Path& value) {
-  add_string(key, relative(absolute(value), get_directory(path_)).string());
+  add_string(key, format_path(value));
+}
+
+void TomlWriter::add_paths(std::string_view key, const std::vector<Path>& values) {
+  add_strings(key, transform_elements(values, std::bind_front(&TomlWriter::format_path, this)));
+}
+
+std::string TomlWriter::format_path(const Path& value) const {
+  return relative(absolute(value), get_directory(path_)).string();
 }
 
 void TomlWriter::start_table(std::string_view name) { text_ += fmt::format("\n[{}]\n", name); }

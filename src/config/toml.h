@@ -28,6 +28,8 @@ class TomlReader {
                                          std::int64_t default_value) const;
   /// Returns an absolute path. A relative one is resolved against the file's directory.
   [[nodiscard]] Path get_path(std::string_view key) const;
+  /// The same for each element of an array; none if the key is absent.
+  [[nodiscard]] std::vector<Path> get_paths(std::string_view key) const;
   [[nodiscard]] TomlReader get_table(std::string_view key) const;
   /// Returns the elements of an array of tables; none if the key is absent.
   [[nodiscard]] std::vector<TomlReader> get_tables(std::string_view key) const;
@@ -65,6 +67,7 @@ class TomlReader {
   [[noreturn]] void reject_value(std::string_view key, std::string_view cause) const;
 
  private:
+  [[nodiscard]] Path resolve_path(const std::string& text) const;
   void visit_strings(std::string_view key, const std::function<void(const std::string&)>& visit,
                      bool accepts_integers = false) const;
 
@@ -94,6 +97,7 @@ class TomlWriter {
   void add_integer(std::string_view key, std::int64_t value);
   /// Writes `value` relative to the file's directory, so that both can be moved together.
   void add_path(std::string_view key, const Path& value);
+  void add_paths(std::string_view key, const std::vector<Path>& values);
   /// Later keys belong to the table `[name]`, or to a new element of the array `[[name]]`.
   void start_table(std::string_view name);
   void start_array_element(std::string_view name);
@@ -101,6 +105,8 @@ class TomlWriter {
   void write_file(Durability durability) const;
 
  private:
+  [[nodiscard]] std::string format_path(const Path& value) const;
+
   Path path_;
   std::string text_;
 };

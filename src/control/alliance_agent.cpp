@@ -31,6 +31,9 @@ AllianceAgent::AllianceAgent(const SigningKey& own_key, const AllianceAgentConfi
           own_key.public_key, config.descriptor, transport,
           [this, &enforcer](const SignedStatePointer& state) {
             enforcer.install_state(side_, state);
+            const SignedStatePointer& previous = subscription_.get_state();
+            offer_deadlines_.record_state(previous ? &previous->state : nullptr, state->state);
+            subscription_.set_max_settled_revision(offer_deadlines_.get_max_settled_revision());
             collector_.set_state(state->state);
             roles_.clear();
           },
@@ -52,6 +55,8 @@ BootTime AllianceAgent::poll(Instant now, bool needs_every_clock) {
   const bool is_border = renewal_interval_ == kBorderRenewalInterval;
   const Duration witness_interval = (is_backing_off && !is_border ? 2 : 1) * renewal_interval_;
   collector_.set_renewal_interval(witness_interval);
+  const BootTime offer_deadline = offer_deadlines_.poll(now.boot);
+  subscription_.set_max_settled_revision(offer_deadlines_.get_max_settled_revision());
   BootTime deadline = subscription_.poll(
       now.boot, {.needs_every_server = is_registered && (is_registry_overdue_ || needs_every_clock),
                  .uses_witnesses = is_registered,
@@ -73,7 +78,7 @@ BootTime AllianceAgent::poll(Instant now, bool needs_every_clock) {
     deadline = std::min(deadline, fallback_time);
   }
   if (now.boot >= lease_deadline_) lease_source_ = LeaseSource::kNone;
-  return deadline;
+  return std::min(deadline, offer_deadline);
 }
 
 BootTime AllianceAgent::ask_witnesses(BootTime start_time, BootTime now) {
@@ -151,7 +156,8 @@ void AllianceAgent::report_position(ConnectionId connection, const PositionQuery
   const PositionReport report{.challenge = query.challenge,
                               .process_id = process_id_,
                               .version = current.version,
-                              .digest = current.digest};
+                              .digest = current.digest,
+                              .max_settled_revision = offer_deadlines_.get_max_settled_revision()};
   transport_.send(connection, encode_message(sign_position(report, current.alliance, own_key_)));
 }
 

@@ -7,6 +7,7 @@
 #include "control/attestation_collector.h"
 #include "control/subscription.h"
 #include "lease/lease.h"
+#include "lease/offer_deadlines.h"
 
 namespace zanmere {
 
@@ -63,6 +64,8 @@ class AllianceAgent {
   BootTime poll(Instant now, bool needs_every_clock);
 
   [[nodiscard]] Subscription& get_subscription() { return subscription_; }
+  [[nodiscard]] OfferDeadlines& get_offer_deadlines() { return offer_deadlines_; }
+  [[nodiscard]] Side get_side() const { return side_; }
   [[nodiscard]] AllianceAgentStatus get_status() const;
   /// Returns whether the current state lets the holder of `key` read it.
   [[nodiscard]] bool is_authorized(const PublicKey& key);
@@ -122,6 +125,7 @@ class AllianceAgent {
   bool is_registry_overdue_ = false;
   /// When this router last attested to each other one.
   GrantTimes attestations_;
+  OfferDeadlines offer_deadlines_{/*is_border=*/renewal_interval_ == kBorderRenewalInterval};
   Subscription subscription_;
   /// Built from the current state when first needed, which is never on a member router.
   std::map<PublicKey, ClientRole> roles_;

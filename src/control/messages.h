@@ -68,6 +68,10 @@ struct Acknowledgement {
   Version version;
   Revision confirmed_revision = 0;
   Digest digest{};
+  Since<kPeeringVersion> since_version_5;
+  /// It answers no message. A border has named an earlier `confirmed_revision` before, because of
+  /// offers that have expired since (see `OfferDeadlines`).
+  bool is_delayed = false;
 };
 
 struct LeaseRequest {

@@ -28,6 +28,10 @@ class RouterAgent final : public ControlNode {
   void adopt_state(const SignedStatePointer& state) {
     for (AllianceAgent& agent : agents_) agent.get_subscription().adopt_state(state);
   }
+  /// Requires that the router has an alliance on `side`.
+  [[nodiscard]] OfferDeadlines& get_offer_deadlines(Side side) {
+    return std::ranges::find(agents_, side, &AllianceAgent::get_side)->get_offer_deadlines();
+  }
   /// Sets the value of `pass_until_enrolled` that the registry is told.
   void set_passes_until_enrolled(bool value) { report_.passes_until_enrolled = value; }
 

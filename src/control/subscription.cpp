@@ -150,10 +150,19 @@ void Subscription::send_watch(ConnectionId connection, bool has_fresh_lease) {
                                                    .accepts_offers = true}));
 }
 
-void Subscription::send_acknowledgement(ConnectionId connection, Revision confirmed_revision) {
+void Subscription::send_acknowledgement(ConnectionId connection, Revision confirmed_revision,
+                                        bool is_delayed) {
   const StateCertificate current = publisher_.get_certificate();
-  transport_.send(connection, encode_message(Acknowledgement{current.version, confirmed_revision,
-                                                             current.digest}));
+  transport_.send(connection,
+                  encode_message(Acknowledgement{
+                      current.version, confirmed_revision, current.digest, {}, is_delayed}));
+}
+
+void Subscription::acknowledge_confirmation(Session& session, bool is_delayed) {
+  const Revision revision = std::min(session.confirmed_revision, max_settled_revision_);
+  if (is_delayed && revision <= session.acknowledged_confirmation) return;
+  session.acknowledged_confirmation = revision;
+  send_acknowledgement(session.connection, revision, is_delayed);
 }
 
 bool Subscription::handle_message(ConnectionId connection, ByteView bytes, BootTime now) {
@@ -203,7 +212,8 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
   }
 
   if (const auto* confirmation = std::get_if<Confirmation>(&message)) {
-    send_acknowledgement(session.connection, confirmation->revision);
+    session.confirmed_revision = confirmation->revision;
+    acknowledge_confirmation(session, /*is_delayed=*/false);
     // Only a leader confirms, so this also announces the winner of an election.
     if (!session.is_leader) session.request_time = BootTime::min();
   } else if (const auto* hello = std::get_if<ReplicaHello>(&message)) {
@@ -328,6 +338,7 @@ BootTime Subscription::poll(BootTime now, const SubscriptionMode& mode) {
   const bool needs_every_replica = !is_leader_responsive || follower == nullptr;
   const bool has_leader = !mode.needs_every_server && !needs_every_replica;
   for (Server& server : servers_) {
+    if (server.session) acknowledge_confirmation(*server.session, /*is_delayed=*/true);
     const bool is_leader = server.session && server.session->is_leader;
     if (mode.needs_every_server || is_leader || &server == follower ||
         (!server.is_witness && needs_every_replica)) {

@@ -75,6 +75,10 @@ class Subscription {
   bool handle_close(ConnectionId connection, BootTime now);
 
   BootTime poll(BootTime now, const SubscriptionMode& mode = {});
+  /// Acknowledges no confirmation after `revision`, until a later call allows it.
+  void set_max_settled_revision(std::optional<Revision> revision) {
+    max_settled_revision_ = revision.value_or(UINT64_MAX);
+  }
   /// Makes the next `poll` start a linearizable read.
   void request_read();
   void close_connections();
@@ -155,6 +159,9 @@ class Subscription {
     std::optional<BootTime> standby_time;
     /// The version of a `Revocation` that is not yet acknowledged.
     std::optional<Version> revocation_version;
+    /// The revision of the last `Confirmation`, and the one that has been acknowledged for it.
+    Revision confirmed_revision = 0;
+    Revision acknowledged_confirmation = 0;
   };
 
   struct Server {
@@ -183,7 +190,10 @@ class Subscription {
   void dispatch_message(Server& server, Session& session, const Message& message, BootTime now);
   void handle_lease_reply(Server& server, Session& session, const LeaseReply& reply, BootTime now);
   void handle_revocation(Server& sender, const Revocation& revocation);
-  void send_acknowledgement(ConnectionId connection, Revision confirmed_revision);
+  void send_acknowledgement(ConnectionId connection, Revision confirmed_revision,
+                            bool is_delayed = false);
+  /// With `is_delayed`, it sends nothing unless it can name a later revision than before.
+  void acknowledge_confirmation(Session& session, bool is_delayed);
   void handle_offer(const StateSource& peer, const StateOffer& offer, BootTime now);
   /// Ignores an update that another peer's has made obsolete. Throws `InputError`.
   void adopt_update(const StateUpdate& update);
@@ -212,6 +222,7 @@ class Subscription {
   bool are_servers_current_ = false;
   std::uint64_t last_nonce_;
   std::uint64_t leader_change_count_ = 0;
+  Revision max_settled_revision_ = UINT64_MAX;
   /// The clock offset of the last follower, which places the slots of `schedule_`.
   Duration schedule_offset_{};
   BootTime next_succession_relay_time_ = BootTime::min();

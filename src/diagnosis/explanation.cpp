@@ -100,6 +100,23 @@ ExplainedArrival explain_verdict(const std::string& arrival, Verdict verdict,
           describe_drop(verdict.drop_reason)};
 }
 
+/// Replaces the next hops of `arrival` if a direct peer takes the packet in place of `receiver`.
+void explain_direct_path(const ForwardingTable& table, OwnerIndex receiver, PacketLabels labels,
+                         BootTime now, ExplainedArrival& arrival) {
+  const Offerer* offerer = table.get_addresses().find_direct_receiver(labels);
+  const auto is_usable = [&](const Peer& peer) {
+    return peer.owner == offerer->owner && peer.has_offer(now) &&
+           peer.state->reachability == Reachability::kReady;
+  };
+  if (offerer == nullptr || offerer->voucher != receiver ||
+      std::ranges::none_of(table.get_peers(), is_usable))
+    return;
+  arrival.rule = "the packet goes to the direct peer " +
+                 get_owner_name(table.get_addresses(), offerer->owner) +
+                 ", and any resend through the hierarchy";
+  arrival.next_hops = list_next_hops(table, offerer->owner);
+}
+
 }  // namespace
 
 Explanation explain_packet(const ForwardingSnapshot& snapshot, Instant now, const Address& source,
@@ -123,7 +140,12 @@ Explanation explain_packet(const ForwardingSnapshot& snapshot, Instant now, cons
     if (verdict.would_drop)
       explained.rule = "it passes only on trial: " + describe_drop(verdict.drop_reason);
   };
-  if (!table.is_border()) add_arrival("inside", rules.classify_inside_packet(packet, labels));
+  if (!table.is_border()) {
+    const Verdict verdict = rules.classify_inside_packet(packet, labels);
+    add_arrival("inside", verdict);
+    if (verdict.action == Action::kTag && addresses.has_direct_peers())
+      explain_direct_path(table, verdict.next_owner, labels, now.boot, result.arrivals.back());
+  }
   add_arrival("outside_bare", rules.classify_bare_packet(packet, labels));
   // A sibling relays whatever the source's owner may send.
   add_arrival("outside_tagged", rules.classify_tagged_packet(kOwnParticipant, packet, labels));

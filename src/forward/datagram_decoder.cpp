@@ -23,7 +23,7 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
     return context.run_stage(
         frames, [&](const Frame& frame) { accept_bare_frame(context, batch, frame, packets); });
   }
-  streams_.prepare_records(context.table, context.now.wall, context.header_checker.get_nonce());
+  streams_.prepare_records(context.table, context.now, context.header_checker.get_nonce());
   // A header spans two lines.
   for (const Frame& frame : frames) {
     __builtin_prefetch(frame.data);
@@ -101,7 +101,7 @@ void DatagramDecoder::record_replay(const BatchContext& context, const Frame& fr
   auto [peer, reason] = is_for_this_worker
                             ? context.header_checker.check_header(header)
                             : HeaderChecker::ClaimedSender{nullptr, DropReason::kWrongQueue};
-  if (peer != nullptr) {
+  if (peer != nullptr && context.now.boot < peer->get_offer_deadline()) {
     Neighbor& sender = paths_.get_neighbor(peer - context.table.get_peers().data());
     record = {.key = sender.keys.find_receiving_key(peer->link, context.table.get_serial_number(),
                                                     header, context.header_checker.get_nonce()),

@@ -130,6 +130,8 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
   const std::size_t count = packets_.get_count();
   if (labels_.size() < count) labels_.resize(count);
   context.table.get_addresses().find_labels(packets_.bytes.get_items(), labels_);
+  const bool has_direct_peers = context.table.get_addresses().has_direct_peers();
+  if (has_direct_peers && origin == Origin::kOutside) resolve_direct_senders(context);
   packets_to_dispatch_.reserve_items(count);
   packets_to_deliver_.reserve_items(count);
   const PacketGroup::Details* details = packets_.details.get_items().data();
@@ -148,6 +150,7 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
   });
   if (counters_.flow_sampler.is_enabled()) [[unlikely]]
     sample_tagged_packets(context, origin);
+  if (has_direct_peers && origin != Origin::kOutside) select_direct_routes(context);
   dispatch_packets(context);
   deliver_packets(context);
   paths_.send_frames(context);
@@ -155,6 +158,24 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
   packets_.remove_packets_from(0);
   packets_to_dispatch_.clear();
   packets_to_deliver_.clear();
+}
+
+[[gnu::noinline]] void Forwarder::resolve_direct_senders(const BatchContext& context) {
+  const AddressTable& addresses = context.table.get_addresses();
+  for (const PacketLabels* labels = labels_.data(); auto& details : packets_.details.get_items())
+    details.sender_owner = addresses.resolve_sender(details.sender_owner, *labels++);
+}
+
+[[gnu::noinline]] void Forwarder::select_direct_routes(const BatchContext& context) {
+  std::size_t index = 0;
+  for (auto& [packet, route, channel] : packets_to_dispatch_.get_items()) {
+    // The departures are in the order of `packets_`.
+    while (packets_.bytes[index].data() != packet.bytes.data()) ++index;
+    const Offerer* receiver = context.table.get_addresses().find_direct_receiver(labels_[index]);
+    if (receiver == nullptr || route != &paths_.get_route(receiver->voucher)) continue;
+    if (Route* direct_route = paths_.find_direct_route(context, receiver->owner, packet))
+      route = direct_route;
+  }
 }
 
 [[gnu::flatten, gnu::noinline]] OwnerIndex Forwarder::classify_packet(const BatchContext& context,

@@ -62,6 +62,10 @@ class Forwarder {
                                            Instant now) noexcept;
   void start_prefetch(const BatchContext& context, Origin origin, std::span<const Frame> frames);
   void route_packets(const BatchContext& context, Origin origin);
+  /// Gives each packet of a direct peer the rights of its voucher, if it has offered the source.
+  void resolve_direct_senders(const BatchContext& context);
+  /// Redirects the departures from the inside that a direct peer can take.
+  void select_direct_routes(const BatchContext& context);
   void dispatch_packets(const BatchContext& context);
 
   /// Applies the general rules to a packet of `packets_`. Returns `kOwnParticipant` if it is tagged

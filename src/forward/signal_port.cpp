@@ -45,7 +45,8 @@ void SignalPort::accept_records(const BatchContext& context, const Neighbor& sen
   const bool is_queued =
       get_rate_limit(*kind, peer)
           .take_token(refill_times_[bucket_index][kind_index], context.now.boot) &&
-      queues_->received.push_signal({.side = peer.side, .router = peer.link.peer_id}, body);
+      queues_->received.push_signal(
+          {.side = peer.side, .router = peer.link.peer_id, .receive_time = context.now.boot}, body);
   (is_queued ? queues_->received_counts : queues_->throttled_counts)[kind_index].add(1);
 }
 

@@ -33,10 +33,11 @@ class StreamIndex {
   explicit StreamIndex(std::uint64_t secret) : multiplier_(secret | 1) {}
 
   /// Must precede each group of frames. It removes all records if a new table, epoch or nonce has
-  /// invalidated them, or if the index must grow.
-  void prepare_records(const ForwardingTable& table, WallTime now, ReceiverNonce nonce) {
-    const std::tuple version(table.get_serial_number(), compute_epoch(now), nonce);
-    if (version == version_ && !is_full()) return;
+  /// invalidated them, if the offer of a sender may have expired, or if the index must grow.
+  void prepare_records(const ForwardingTable& table, Instant now, ReceiverNonce nonce) {
+    const std::tuple version(table.get_serial_number(), compute_epoch(now.wall), nonce);
+    if (version == version_ && now.boot < offer_deadline_ && !is_full()) return;
+    offer_deadline_ = BootTime::max();
     records_.assign(std::min(records_.size() << is_full(), kMaxCapacity), {});
     mask_ = records_.size() - 1;
     version_ = version;
@@ -54,6 +55,7 @@ class StreamIndex {
 
   void add_record(const TagHeader& header, StreamRecord record) noexcept {
     if (is_full()) return;
+    offer_deadline_ = std::min(offer_deadline_, record.sender->get_peer().get_offer_deadline());
     std::tie(record.header_start, record.stream_id) = load_key(header);
     record.epoch_start_ns = header.timestamp_ns - header.timestamp_ns % kEpochNs;
     StreamRecord& slot = find_slot(header);
@@ -93,6 +95,8 @@ class StreamIndex {
   std::size_t mask_ = kMinCapacity - 1;
   std::size_t used_count_ = 0;
   std::tuple<std::uint64_t, Epoch, ReceiverNonce> version_;
+  /// The earliest among the senders of the records.
+  BootTime offer_deadline_ = BootTime::max();
 };
 
 }  // namespace zanmere

@@ -12,6 +12,9 @@
 
 namespace zanmere {
 
+/// From this version, borders forward the offers of direct peers, and settlement waits for them.
+constexpr ProtocolVersion kPeeringVersion = 5;
+
 /// Keeps a query below `kMaxUnadmittedMessageSize`.
 constexpr std::size_t kMaxQueriedRouterCount = 64;
 
@@ -35,6 +38,9 @@ struct PositionReport {
   Version version;
   Digest digest{};
   Signature signature{};
+  Since<kPeeringVersion> since_version_5;
+  /// See `OfferDeadlines::get_max_settled_revision`.
+  std::optional<Revision> max_settled_revision;
 };
 
 /// Returns `report` with the `router` and the `signature` of `key`.

@@ -11,6 +11,7 @@ PathManager::PathManager(const ForwarderConfig& config, std::uint64_t stream_num
       frames_(writer_, port),
       encoder_(config, writer_, frames_, port, counters),
       prober_(config, neighbors_, encoder_, congestion_detector_),
+      direct_paths_(neighbors_, prober_),
       monitor_(neighbors_, encoder_, prober_, congestion_detector_, counters),
       dispatcher_(neighbors_, encoder_, prober_, monitor_, congestion_detector_, counters),
       resender_(neighbors_, monitor_, dispatcher_, congestion_detector_, counters),
@@ -20,6 +21,7 @@ PathManager::PathManager(const ForwarderConfig& config, std::uint64_t stream_num
 void PathManager::run_timers(const BatchContext& context) {
   prober_.announce_nonce(context);
   prober_.poll_peers(context);
+  direct_paths_.poll_routers(context);
   monitor_.poll_channels(context);
   // Lost packets are older than waiting ones, so they go first.
   const BootTime next_resend_time = resender_.resend_due_packets(context);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "path/delivery/sibling_ring.h"
+#include "path/selection/direct_paths.h"
 #include "path/stream/resender.h"
 
 namespace zanmere {
@@ -16,6 +17,7 @@ namespace zanmere {
 ///     FrameEncoder     tags ordinary packets in their frames
 ///     DatagramEncoder  builds and tags all other datagrams
 ///     Prober           probes idle paths, and updates each route's selection
+///     DirectPaths      selects the packets that go to a direct peer
 ///     PathMonitor      sends and applies acknowledgements, and times datagrams out
 ///     Dispatcher       sends, relays, returns or holds a packet, as `select_action` decides
 ///     Resender         schedules lost packets, and passes them to the dispatcher
@@ -35,6 +37,7 @@ class PathManager {
     if (neighbors_.has_table(table)) return;
     neighbors_.update_table(table, now);
     monitor_.update_table(table);
+    direct_paths_.update_table(table, now);
     writer_.invalidate_header_templates();
   }
   /// Must precede each batch too.
@@ -113,6 +116,10 @@ class PathManager {
   [[nodiscard]] Route& get_route(OwnerIndex owner) const noexcept {
     return neighbors_.get_route(owner);
   }
+  [[nodiscard]] Route* find_direct_route(const BatchContext& context, OwnerIndex owner,
+                                         const StampedPacket& packet) {
+    return direct_paths_.find_route(context, owner, packet);
+  }
   /// Returns the channel for an ordinary first transmission, which then goes to `send_packet`.
   /// Returns null if the packet needs `dispatch_packet`.
   [[nodiscard]] static Channel* select_channel(const Route& route, std::uint32_t flow_hash,
@@ -173,7 +180,8 @@ class PathManager {
   void run_timers(const BatchContext& context);
   /// Returns when to call `run_timers`.
   [[nodiscard]] BootTime get_deadline() const noexcept {
-    return std::min({neighbors_.get_deadline(), next_packet_time_, prober_.get_next_poll_time()});
+    return std::min({neighbors_.get_deadline(), next_packet_time_, prober_.get_next_poll_time(),
+                     direct_paths_.get_next_poll_time()});
   }
   /// Frees unused memory, and publishes the size of the rest. Call it every second.
   void release_idle_resources(const BatchContext& context);
@@ -186,6 +194,7 @@ class PathManager {
   FrameEncoder frames_;
   DatagramEncoder encoder_;
   Prober prober_;
+  DirectPaths direct_paths_;
   PathMonitor monitor_;
   Dispatcher dispatcher_;
   Resender resender_;

@@ -207,6 +207,13 @@ void DataPlane::set_filters(std::shared_ptr<const FilterTable> filters) {
   publish_snapshot(std::move(snapshot));
 }
 
+void DataPlane::set_direct_peers(std::shared_ptr<const DirectPeers> peers) {
+  inputs_.direct_peers = std::move(peers);
+  publish_snapshot(get_snapshot(), /*has_new_inputs=*/true);
+  // Each worker must probe a new path before it can use it.
+  for (const Worker& worker : workers_) worker.wake();
+}
+
 void DataPlane::set_host_fault(std::string reason, bool can_deliver) {
   if (reason == get_snapshot().host_fault) return;
   ForwardingSnapshot snapshot = get_snapshot();

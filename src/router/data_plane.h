@@ -48,7 +48,8 @@ struct DataPlaneStatus {
 /// Returns whether `peer` is known not to answer or not to be ready.
 [[nodiscard]] inline bool is_peer_down(const Peer& peer) {
   const Reachability reachability = peer.state->reachability;
-  return reachability != Reachability::kUnknown && reachability != Reachability::kReady;
+  return !peer.is_direct() && reachability != Reachability::kUnknown &&
+         reachability != Reachability::kReady;
 }
 
 /// The ports and workers of one router. The methods are for
@@ -69,6 +70,8 @@ class DataPlane {
   void advance_keys();
   void set_options(const RuleOptions& options);
   void set_filters(std::shared_ptr<const FilterTable> filters);
+  /// Returns once no worker uses the previous ones. `peers` is null if there are none.
+  void set_direct_peers(std::shared_ptr<const DirectPeers> peers);
   /// A non-empty `reason` makes the router unready. It keeps forwarding what still reaches it.
   /// Unless `can_deliver`, a sibling delivers its tagged packets.
   void set_host_fault(std::string reason, bool can_deliver);

@@ -13,6 +13,7 @@ namespace zanmere {
 
 constexpr std::string_view kStatusTarget = "/v1/status";
 constexpr std::string_view kPrefixesTarget = "/v1/prefixes";
+constexpr std::string_view kPeersTarget = "/v1/peers";
 /// The drop samples as a pcapng file.
 constexpr std::string_view kDropsTarget = "/v1/drops";
 /// The largest groups of drops. Followed by the number of rows in each list.

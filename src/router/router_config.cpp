@@ -3,6 +3,7 @@
 #include <net/if.h>
 
 #include "alliance/state.h"
+#include "config/public_files.h"
 #include "router/dpdk_config.h"
 #include "router/rule_config.h"
 #include "trace/trace_messages.h"
@@ -145,6 +146,11 @@ void read_member_table(const TomlReader& table, RouterConfig& config) {
       config.data_plane.uses_sockets() ? read_member_endpoints(table) : MemberEndpoints();
   reject_loops(table, *config.data_plane.member, config.data_plane.outside);
   config.options = read_rule_options(table);
+  for (const TomlReader& peer : table.get_tables("peer")) {
+    config.peers.push_back({peer.parse_string("name", parse_name),
+                            peer.parse_string("address", parse_address),
+                            peer.get_paths("routers")});
+  }
   if (config.data_plane.dpdk) set_link_addresses(*config.data_plane.dpdk, config.options);
 }
 
@@ -195,10 +201,18 @@ void write_router_config(const Path& path, const RouterConfig& config, Durabilit
   writer.add_string("outside", to_string(data_plane.outside));
   writer.add_integer("worker_count", data_plane.worker_count);
   writer.add_integer("path_mtu", data_plane.path_mtu);
+  if (data_plane.multipath_threshold_mbps)
+    writer.add_integer("multipath_threshold_mbps", *data_plane.multipath_threshold_mbps);
   writer.add_boolean("use_offload", data_plane.use_offload);
   if (data_plane.recovery_memory_mib != 0)
     writer.add_integer("recovery_memory_mib", data_plane.recovery_memory_mib);
   if (data_plane.member) write_member_table(writer, *data_plane.member, config.options);
+  for (const PeerEntry& peer : config.peers) {
+    writer.start_array_element("member.peer");
+    writer.add_string("name", peer.name);
+    writer.add_string("address", to_string(peer.address));
+    writer.add_paths("routers", peer.router_files);
+  }
   if (config.border) write_border_table(writer, *config.border);
   if (config.ipfix) write_ipfix_table(writer, *config.ipfix);
   if (data_plane.dpdk) write_dpdk_table(writer, *data_plane.dpdk);

@@ -20,6 +20,13 @@ struct BorderConfig {
   bool operator==(const BorderConfig&) const = default;
 };
 
+/// An element of `[[member.peer]]`. `read_peer_configs` opens its files.
+struct PeerEntry {
+  std::string name;
+  Address address;
+  std::vector<Path> router_files;
+};
+
 /// The file that `zanmere router run` reads. Paths are absolute here, and relative in the file.
 /// Exactly one of `border` and `data_plane.member` is present.
 struct RouterConfig {
@@ -32,6 +39,7 @@ struct RouterConfig {
   std::optional<IpfixConfig> ipfix;
   /// What the router answers to a trace.
   std::optional<std::string> contact;
+  std::vector<PeerEntry> peers;
 };
 
 /// Throws `InputError` with file, line and cause. Opens none of the files that it refers to.

@@ -11,6 +11,7 @@
 #include "router/diagnosis.h"
 #include "router/filter_service.h"
 #include "router/host_monitor.h"
+#include "router/peering_service.h"
 #include "router/router_config.h"
 #include "router/router_status.h"
 #include "router/routing_monitor.h"
@@ -96,7 +97,9 @@ class RouterService final : public Service {
                installer_.load_stored_states(read_agent_configs(config_)), context.transport,
                installer_, generate_random<std::uint64_t>(), installer_.get_previous_time()),
         routing_monitor_(config_.data_plane, data_plane_),
-        signal_service_(context.loop, data_plane_, signing_key_) {
+        signal_service_(context.loop, data_plane_, signing_key_),
+        peering_(context.identity.signing_key, data_plane_, agent_, signal_service_) {
+    peering_.set_peers(read_peer_configs(config_, config_file_));
     installer_.set_health_source(
         [this] { return traffic_monitor_.get_health(get_unready_reason()); });
     if (config_.border) context.transport.listen(config_.border->control);
@@ -140,6 +143,7 @@ class RouterService final : public Service {
     signal_service_.add_metrics(metrics);
     traffic_monitor_.collect_metrics(metrics);
     filter_service_.add_metrics(metrics);
+    peering_.add_metrics(metrics);
   }
 
   void reload_config() override {
@@ -149,11 +153,13 @@ class RouterService final : public Service {
         config.data_plane != config_.data_plane) {
       throw InputError(
           "{}: only [ipfix], clock_offset_ms, contact, customer_prefixes, interior_prefixes, "
-          "hosted_nodes, routing_peers, pass_until_enrolled and deliver_bare_without_lease can "
-          "change without a restart",
+          "hosted_nodes, routing_peers, peer, pass_until_enrolled and deliver_bare_without_lease "
+          "can change without a restart",
           config_file_.string());
     }
+    const std::vector<PeerConfig> peers = read_peer_configs(config, config_file_);
     traffic_monitor_.set_ipfix_config(config.ipfix);
+    peering_.set_peers(peers);
     data_plane_.set_options(add_alliance(config.options));
     agent_.set_passes_until_enrolled(config.options.pass_until_enrolled);
     trace_agent_.set_contact(config.contact);
@@ -192,6 +198,8 @@ class RouterService final : public Service {
       if (target.starts_with(kFiltersTarget)) return filter_service_.answer_request(target);
       if (target.starts_with(kTraceTarget))
         return answer_trace_request(target, signal_service_, trace_agent_);
+      if (target == kPeersTarget)
+        return HttpResponse{HttpStatus::kOk, peering_.format_status_json(), "application/json"};
       return answer_diagnosis_request(target, get_status(), data_plane_, top_report_);
     };
     try {
@@ -222,6 +230,7 @@ class RouterService final : public Service {
   SignalService signal_service_;
   FilterService filter_service_{signal_service_, data_plane_, config_.node.data_directory};
   TraceAgent trace_agent_{signal_service_.get_router(), generate_random<Secret>()};
+  PeeringService peering_;
   /// With it, a DPDK router that starts behind a discard route can tell that from an edge router
   /// that never answers. A wrong file costs a hop.
   AddressFile sample_file_{config_.node.data_directory / "probes"};
@@ -251,6 +260,7 @@ void check_router_config(const Path& config_file) {
   const RouterConfig config = read_router_config(config_file);
   std::ignore = read_identity(config.node.identity_directory);
   read_agent_configs(config);
+  std::ignore = read_peer_configs(config, config_file);
 }
 
 }  // namespace zanmere

@@ -26,6 +26,8 @@ enum class AddressTable::SetRole : std::uint8_t {
   kSendable,
   kReceivable,
   kPreviouslyOwned,
+  /// The participant is a direct peer or the own one.
+  kOffered,
 };
 
 namespace {
@@ -88,8 +90,12 @@ SoleUser find_sole_user(const AddressClass& addresses) {
 }  // namespace
 
 AddressTable::AddressTable(const PublicKey& signing_key, bool is_border, StatesBySide states,
-                           RuleOptions options, const AddressTable* previous)
-    : is_border_(is_border), states_(std::move(states)), options_(std::move(options)) {
+                           RuleOptions options, const AddressTable* previous,
+                           std::shared_ptr<const DirectPeers> direct_peers)
+    : is_border_(is_border),
+      states_(std::move(states)),
+      options_(std::move(options)),
+      direct_peers_(std::move(direct_peers)) {
   const bool are_customers_unchanged =
       previous != nullptr && previous->options_.customer_prefixes == options_.customer_prefixes;
   customer_ranges_ =
@@ -113,7 +119,10 @@ AddressTable::AddressTable(const PublicKey& signing_key, bool is_border, StatesB
   if (previous != nullptr) memberships_ = previous->memberships_;
   memberships_.update_sets(previous != nullptr ? previous->sets_ : std::span<const KeyedSet>(),
                            sets_);
-  for (const auto& keys : memberships_.get_combinations()) add_class(keys, meanings);
+  for (const auto& keys : memberships_.get_combinations()) {
+    add_class(keys, meanings);
+    if (has_direct_peers()) add_offerer(keys, meanings);
+  }
   classes_[MembershipTable::kOverflowLabel].protection = Protection::kEnforced;
   std::ranges::transform(classes_, std::back_inserter(sole_users_), find_sole_user);
 }
@@ -185,6 +194,13 @@ AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_ke
   if (edge != kNoOwner) add_set(kDelegated, upper.delegation->ranges);
   add_set(kUnenforced, upper.stages.unenforced);
   add_set(kUntagged, upper.stages.untagged);
+  if (!has_direct_peers()) return meanings;
+  add_set(kOffered, direct_peers_->own_addresses, kOwnParticipant);
+  for (const DirectPeer& peer : direct_peers_->peers) {
+    add_set(kOffered, peer.participant.owned, owners_.size(),
+            static_cast<SetKey>(peer.participant.id));
+    owners_.push_back({Side::kUpper, &peer.participant, &peer});
+  }
   return meanings;
 }
 
@@ -220,7 +236,8 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
         result.previous_owners.push_back({owner_switch.switch_slot, participant});
       continue;
     }
-    if (participant == kNoOwner || (role == kProtected && has_role(kDelegated))) continue;
+    if (participant == kNoOwner || role == kOffered || (role == kProtected && has_role(kDelegated)))
+      continue;
     if (participant == kOwnParticipant) {
       result.is_own_source |= role != kPending;
       result.is_own_destination |= role == kOwned || role == kReceivable;
@@ -248,6 +265,20 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
       has_role(kCustomerNode) ||
       (owner.kind == ParticipantKind::kMember ? has_router_inside(owner) : !needs_host_entry);
   result.is_customer_node = needs_host_entry ? has_role(kCustomerNode) : result.is_member_customer;
+}
+
+void AddressTable::add_offerer(const std::vector<SetKey>& keys, const SetMeanings& meanings) {
+  Offerer& offerer = offerers_.emplace_back();
+  offerer.is_enforced = classes_.back().protection == Protection::kEnforced;
+  for (const SetKey key : keys) {
+    const SetMeaning& meaning = meanings.at(key);
+    if (meaning.role == SetRole::kOffered) offerer.owner = meaning.participant;
+  }
+  if (offerer.owner >= kNoOwner) return;
+  const ParticipantId voucher = owners_[offerer.owner].direct_peer->voucher;
+  for (std::size_t index = 0; index < owners_.size(); ++index) {
+    if (owners_[index].participant->id == voucher) offerer.voucher = index;
+  }
 }
 
 bool AddressTable::has_router_inside(const Participant& participant) const {

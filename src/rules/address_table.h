@@ -5,6 +5,7 @@
 #include "alliance/signed_state.h"
 #include "lease/lease.h"
 #include "net/membership_table.h"
+#include "rules/direct_peers.h"
 #include "rules/node_traffic.h"
 #include "tag/stamp.h"
 
@@ -20,10 +21,13 @@ constexpr OwnerIndex kNoOwner = UINT16_MAX - 1;
   return side == Side::kUpper ? Side::kLower : Side::kUpper;
 }
 
-/// Another participant of one of the router's alliances.
+/// Another participant of one of the router's alliances, or a direct peer. No `AddressClass` names
+/// a direct peer, so the rules give it no rights of its own.
 struct Owner {
   Side side = Side::kUpper;
   const Participant* participant = nullptr;
+  /// Null for a participant.
+  const DirectPeer* direct_peer = nullptr;
 };
 
 /// The `Stage` of an address, if it is protected. A packet has the lower of its two addresses'.
@@ -108,6 +112,15 @@ struct alignas(4) SoleUser {
   std::int8_t direction = 0;
 };
 
+/// The member that has offered some addresses for a direct path.
+struct Offerer {
+  /// A direct peer, `kOwnParticipant` or `kNoOwner`.
+  OwnerIndex owner = kNoOwner;
+  /// For a direct peer: the participant whose rights it uses.
+  OwnerIndex voucher = kNoOwner;
+  bool is_enforced = false;
+};
+
 using StatesBySide = std::map<Side, SignedStatePointer>;
 
 /// What a router knows about each address. Immutable, so lookups are thread-safe.
@@ -116,7 +129,8 @@ class AddressTable {
   /// `signing_key` identifies the router in `states`. `previous` is null or an earlier table, which
   /// need not outlive this one. Only the addresses that differ from it take time and memory.
   AddressTable(const PublicKey& signing_key, bool is_border, StatesBySide states,
-               RuleOptions options, const AddressTable* previous);
+               RuleOptions options, const AddressTable* previous,
+               std::shared_ptr<const DirectPeers> direct_peers = nullptr);
   /// Copies `table`, and gives `further_classes` the labels after its last one. No address has
   /// those labels, so they only let `Rules` judge hypothetical addresses. The copy cannot be the
   /// `previous` of another table.
@@ -158,6 +172,24 @@ class AddressTable {
   [[nodiscard]] SoleUser get_sole_user(RangeLabel label) const noexcept {
     return sole_users_[label];
   }
+  [[nodiscard]] bool has_direct_peers() const noexcept { return direct_peers_ != nullptr; }
+  /// Returns the participant as whose packet the rules must classify one from `sender`. That is
+  /// `sender` itself, unless it is a direct peer that has offered the source. This and the next
+  /// method require `has_direct_peers()`.
+  [[nodiscard]] OwnerIndex resolve_sender(OwnerIndex sender, PacketLabels labels) const noexcept {
+    const Offerer& source = offerers_[labels.source];
+    return sender == source.owner && source.voucher != kNoOwner ? source.voucher : sender;
+  }
+  /// Returns the direct peer that may get a packet from the inside in place of its voucher, or
+  /// null.
+  [[nodiscard]] const Offerer* find_direct_receiver(PacketLabels labels) const noexcept {
+    const Offerer& source = offerers_[labels.source];
+    const Offerer& destination = offerers_[labels.destination];
+    return source.owner == kOwnParticipant && destination.voucher != kNoOwner &&
+                   source.is_enforced && destination.is_enforced
+               ? &destination
+               : nullptr;
+  }
   [[nodiscard]] const AddressClass& find_class(const Address& address) const noexcept {
     return get_class(memberships_.get_labels().find_label(address));
   }
@@ -179,12 +211,15 @@ class AddressTable {
   SetMeanings collect_sets(const PublicKey& signing_key);
   [[nodiscard]] bool has_router_inside(const Participant& participant) const;
   void add_class(const std::vector<SetKey>& keys, const SetMeanings& meanings);
+  /// Must follow `add_class` with the same arguments.
+  void add_offerer(const std::vector<SetKey>& keys, const SetMeanings& meanings);
 
   bool is_border_;
   bool has_transfers_ = false;
   /// Keeps the targets of `Owner::participant` alive.
   StatesBySide states_;
   RuleOptions options_;
+  std::shared_ptr<const DirectPeers> direct_peers_;
   std::vector<Owner> owners_;
   RangeSet customer_ranges_;
   /// The /32 and /128 entries among them.
@@ -198,6 +233,8 @@ class AddressTable {
   /// By label.
   std::vector<AddressClass> classes_;
   std::vector<SoleUser> sole_users_;
+  /// Empty without direct peers.
+  std::vector<Offerer> offerers_;
   Protection own_protection_ = Protection::kNone;
 };
 

@@ -16,7 +16,7 @@ WallTime compute_restart_timestamp(const ForwardingSnapshot& snapshot, Instant n
 bool has_reachable_peer(const ForwardingTable& table, Side side) {
   bool has_peers = false;
   for (const Peer& peer : table.get_peers()) {
-    if (peer.side != side || peer.is_sibling()) continue;
+    if (peer.side != side || peer.is_sibling() || peer.is_direct()) continue;
     if (peer.state->reachability != Reachability::kUnreachable) return true;
     has_peers = true;
   }

@@ -30,9 +30,14 @@ struct PeerState {
   /// What this router has acknowledged to the peer.
   std::atomic<std::uint64_t> received_packet_count;
   std::atomic<std::uint64_t> received_byte_count;
+  /// For a direct peer: when a worker last found that it does not answer or is not ready, and that
+  /// loss or a rate limit moves flows to the hierarchy.
+  std::atomic<BootTime> last_failure_time = BootTime::min();
+  std::atomic<BootTime> last_loss_time = BootTime::min();
 };
 
-/// The peers of each side are one group, and the siblings are the third.
+/// The peers of each side are one group, and the siblings are the third. A member router has no
+/// lower side, and its direct peers are that group.
 constexpr std::size_t kPeerGroupCount = 3;
 
 struct Peer {
@@ -50,10 +55,24 @@ struct Peer {
   std::uint64_t rendezvous_key = 0;
   std::shared_ptr<PeerState> state;
   RouterLocation location{};
+  /// Null unless it is a router of a direct peer.
+  const DirectSession* direct_session = nullptr;
 
   [[nodiscard]] bool is_sibling() const noexcept { return owner == kOwnParticipant; }
+  [[nodiscard]] bool is_direct() const noexcept { return direct_session != nullptr; }
+  /// Returns `BootTime::max()` for a peer that needs no offer.
+  [[nodiscard]] BootTime get_offer_deadline() const noexcept {
+    if (!is_direct()) return BootTime::max();
+    const auto& deadline = direct_session->deadline;
+    return deadline ? deadline->load(std::memory_order_relaxed) : BootTime::min();
+  }
+  /// Returns whether it is a direct peer's router whose offer is valid.
+  [[nodiscard]] bool has_offer(BootTime now) const noexcept {
+    return is_direct() && now < get_offer_deadline();
+  }
   [[nodiscard]] std::size_t get_group_index() const noexcept {
-    return is_sibling() ? kPeerGroupCount - 1 : static_cast<std::size_t>(side);
+    return is_sibling() ? kPeerGroupCount - 1
+                        : static_cast<std::size_t>(is_direct() ? Side::kLower : side);
   }
   /// Returns the router's name in a `SiblingReport`.
   [[nodiscard]] std::uint32_t get_key_prefix() const noexcept {
@@ -69,6 +88,8 @@ struct TableInputs {
   RuleOptions rule_options;
   /// See `compute_first_epoch`.
   Epoch first_epoch{};
+  /// Null if there are none.
+  std::shared_ptr<const DirectPeers> direct_peers;
 };
 
 /// What a router derives from its alliance states. Immutable, apart from each `Peer::state`.
@@ -103,6 +124,8 @@ class ForwardingTable {
   void add_alliance(Side side, const TableInputs& inputs, const ForwardingTable* previous);
   void add_peer(Side side, OwnerIndex owner, const Router& own, const RouterLocation& location,
                 const TableInputs& inputs, const ForwardingTable* previous);
+  void add_direct_peer(OwnerIndex owner, const DirectPeer& direct_peer, const TableInputs& inputs,
+                       const ForwardingTable* previous);
 
   /// Its states keep the targets of `Peer::location` alive.
   AddressTable addresses_;

@@ -19,6 +19,8 @@ struct SignalEnvelope {
   std::uint32_t flow_hash = 0;
   std::uint8_t attempt = 0;
   bool may_be_relayed = false;
+  /// Of a received signal.
+  BootTime receive_time;
 };
 
 struct QueuedSignal {

@@ -40,11 +40,16 @@ void SignalRouter::add_handler(SignalHandler& handler, std::initializer_list<Sig
 }
 
 BootTime SignalRouter::poll(const ForwardingSnapshot& snapshot, Instant now) {
-  const SignalContext context{snapshot, now, *this};
+  SignalContext context{snapshot, now, *this};
   std::size_t count = 0;
   for (QueuedSignal record; count < kMaxSignalsPerPoll && queues_.received.pop_signal(record);
-       ++count)
+       ++count) {
+    // This thread can pause after it has read the clock, and a signal can arrive meanwhile. Its
+    // handler must not check a lease, or start a timer, at an earlier time.
+    const Duration delay = std::max(record.envelope.receive_time - context.now.boot, Duration());
+    context.now = {context.now.boot + delay, context.now.wall + delay};
     handle_record(context, record);
+  }
   BootTime deadline = count == kMaxSignalsPerPoll ? now.boot : BootTime::max();
   for (SignalHandler* handler : handlers_) deadline = std::min(deadline, handler->poll(context));
   return deadline;
@@ -102,7 +107,8 @@ void SignalRouter::send_to_peer(const SignalContext& context, const Peer& peer,
 
 void SignalRouter::send_to_participant(const SignalContext& context, OwnerIndex owner,
                                        const Signal& signal, bool may_be_relayed) {
-  const auto& [side, participant] = context.snapshot.table->get_addresses().get_owners()[owner];
+  const auto& [side, participant, direct_peer] =
+      context.snapshot.table->get_addresses().get_owners()[owner];
   SignalEnvelope envelope{
       .side = side,
       .participant = participant->id,

@@ -54,22 +54,34 @@ class TunGateway(Gateway):
         self.router.settings["member"] |= DEVICE_SETTINGS
 
     def tear_down(self):
-        self.host.run(SETUP_COMMAND, "--undo", check=False)
-        self.signal_watcher(signal.SIGKILL)
+        undo_setup(self.host)
 
     def run_setup_command(self, *arguments):
         return self.host.run(SETUP_COMMAND, *arguments)
 
     def find_watchers(self):
-        """Returns the ID of each process that the set-up command has left in this namespace."""
-        pids = []
-        for pid in run_tool("ip", "netns", "pids", self.host.namespace).split():
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                if b"\0--watch" in Path("/proc", pid, "cmdline").read_bytes():
-                    pids.append(int(pid))
-        return pids
+        return find_watchers(self.host)
 
     def signal_watcher(self, signal_number):
-        for pid in self.find_watchers():
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal_number)
+        signal_watcher(self.host, signal_number)
+
+
+def find_watchers(host):
+    """Returns the ID of each process that the set-up command has left on `host`."""
+    pids = []
+    for pid in run_tool("ip", "netns", "pids", host.namespace).split():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if b"\0--watch" in Path("/proc", pid, "cmdline").read_bytes():
+                pids.append(int(pid))
+    return pids
+
+
+def signal_watcher(host, signal_number):
+    for pid in find_watchers(host):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
+def undo_setup(host):
+    host.run(SETUP_COMMAND, "--undo", check=False)
+    signal_watcher(host, signal.SIGKILL)

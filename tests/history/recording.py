@@ -12,7 +12,7 @@ from history.faults import Injector
 from history.life_cycles import LifeCycleClient, LifeCycleRecorder
 from history.load import record_member_traffic
 from history.memberships import MembershipChanger, MembershipRecorder
-from history.nodes import add_second_routers, select_members
+from history.nodes import add_peerings, add_second_routers, select_members
 from history.plan import plan_faults
 from history.record_files import record_part
 from support.node import is_process_running
@@ -82,6 +82,7 @@ def record_history(lab, workload, record_directory, has_clients=True, injector_c
     """
     record_directory.mkdir()
     nodes = add_second_routers(lab)
+    add_peerings(lab)
     local_nodes = lab.list_nodes()
     with record_part(record_directory) as history, injector_class(lab, local_nodes) as injector:
         injector.prepare_nodes()

@@ -5,7 +5,7 @@ import socket
 
 from installation.machine import (HUB_DELIVER, HUB_HOST, create_link, follow_enrolment_guide,
                                   run_shell, wait_for_status)
-from support.guide import read_guide
+from support.guide import read_commands, read_section
 from support.namespaces import enter_network_namespace
 from support.packets import build_udp_packet
 from support.sockets import bind_receiver, send_datagrams
@@ -16,19 +16,16 @@ SUBSCRIBER = ("198.51.100.2", 5000)
 NON_MEMBER_ADDRESS = "192.0.2.2"
 
 
-def read_section(page, title):
-    return read_guide(page).split(f"\n## {title}")[1].split("\n## ")[0]
-
-
 def run_step(number):
-    blocks = re.findall("(?s)```bash\n(.*?)```", read_section("first-member", f"{number}. "))
-    assert blocks, f"step {number} has no commands"
-    return run_shell("cd /root\n" + "".join(blocks))
+    return run_shell("cd /root\n" + read_commands("first-member", f"{number}. "))
 
 
 def create_links():
     create_link("eth1", "198.51.100.1", "subscriber", SUBSCRIBER[0])
     create_link("eth0", "192.0.2.10", "other", NON_MEMBER_ADDRESS)
+    create_link("eth2", "198.18.0.14", "second-upstream", "198.18.0.13")
+    create_link("ix0", "203.0.113.10", "exchange", "203.0.113.11")
+    run_step(1)
 
 
 def assert_non_member_is_reachable():

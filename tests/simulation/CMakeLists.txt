@@ -3,7 +3,7 @@ list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 # Objects precede libraries in a link, so those of fast_keys.cpp replace the real functions.
 add_library(simulation_core OBJECT EXCLUDE_FROM_ALL ${sources})
 target_include_directories(simulation_core PUBLIC ..)
-target_link_libraries(simulation_core zanmere_forward zanmere_registry zanmere_trace)
+target_link_libraries(simulation_core zanmere_forward zanmere_peering zanmere_registry zanmere_trace)
 # next_release.cpp intercepts the calls to these functions.
 set(UPDATE_OWNERSHIP_SYMBOL _ZN7zanmere16update_ownershipERKNS_13AllianceStateERS0_)
 set(DECODE_LOG_ENTRY_SYMBOL _ZN7zanmere16decode_log_entryESt4spanIKhLm18446744073709551615EEh)
@@ -41,6 +41,7 @@ foreach(random_seed RANGE 0 750 50)
            COMMAND simulation --seed ${random_seed} --count ${schedule_count})
 endforeach()
 add_test(NAME many_borders_simulation COMMAND simulation --borders 7 --count ${many_borders_count})
+add_test(NAME peering_simulation COMMAND simulation --peering --count ${schedule_count})
 foreach(random_seed 0 50)
   add_test(NAME upgrade_simulation_${random_seed}
            COMMAND simulation --upgrade --seed ${random_seed} --count ${schedule_count})

@@ -6,6 +6,7 @@
 #include "simulation/faults.h"
 #include "simulation/invariants.h"
 #include "simulation/next_release.h"
+#include "simulation/peerings.h"
 #include "simulation/traffic.h"
 
 namespace zanmere::simulation {
@@ -37,12 +38,20 @@ void wait_until_passing(Scheduler& scheduler, Duration timeout,
   }
 }
 
-void run_schedule(Scheduler& scheduler, unsigned min_border_count, bool is_flat, bool has_upgrade) {
+void run_schedule(Scheduler& scheduler, unsigned min_border_count, bool is_flat, bool has_upgrade,
+                  bool has_peerings) {
   Federation federation(scheduler, min_border_count, is_flat);
   Administration administration(federation);
   FaultInjector fault_injector(federation);
   Traffic traffic(federation);
   RollingUpgrade upgrade(federation);
+  std::optional<Peerings> peerings;
+  if (has_peerings) {
+    peerings.emplace(federation, /*percent=*/50);
+    repeat_action(scheduler, 2s, [&] {
+      peerings->freeze_offers(scheduler.draw_element(federation.routers), 10s);
+    });
+  }
 
   federation.network.max_delay = scheduler.draw_element(std::array{1ms, 10ms, 60ms});
   federation.network.loss_percent = scheduler.draw_element(std::array{0U, 0U, 1U, 5U});
@@ -81,6 +90,8 @@ void run_schedule(Scheduler& scheduler, unsigned min_border_count, bool is_flat,
     check_registry_leases(federation);
   }
 
+  if (peerings) peerings->check_convergence();
+
   RouterHost& router = scheduler.draw_element(federation.routers);
   router.stop_process();
   router.start_process();
@@ -98,6 +109,7 @@ int main(int argument_count, char** arguments) {
   unsigned min_border_count = 1;
   bool is_tracing = false;
   bool has_upgrade = false;
+  bool has_peerings = false;
   CLI::App command("Checks Zanmere's promises in a deterministic simulation.");
   command.add_option("--seed", first_random_seed, "Random seed of the first schedule");
   command.add_option("--count", schedule_count,
@@ -105,6 +117,7 @@ int main(int argument_count, char** arguments) {
   command.add_option("--borders", min_border_count, "Minimum number of borders of each alliance");
   command.add_flag("--trace", is_tracing, "Print every fault, request, revision and lease");
   command.add_flag("--upgrade", has_upgrade, "Also upgrade the nodes to an invented next release");
+  command.add_flag("--peering", has_peerings, "Make half of the pairs of members direct peers");
   CLI11_PARSE(command, argument_count, arguments);
 
   EventCounts event_counts;
@@ -115,7 +128,8 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr, "seed {}\n", random_seed);
     Scheduler scheduler(random_seed, is_tracing, event_counts);
     try {
-      run_schedule(scheduler, min_border_count, /*is_flat=*/random_seed % 8 == 7, has_upgrade);
+      run_schedule(scheduler, min_border_count, /*is_flat=*/random_seed % 8 == 7 && !has_peerings,
+                   has_upgrade, has_peerings);
     } catch (const std::exception& error) {
       ++failure_count;
       fmt::print("FAILED seed {} at {:.3f} s: {}\n", random_seed, scheduler.get_time() / 1.0s,

@@ -28,6 +28,11 @@ void RouterHost::set_passes_until_enrolled(bool value) {
   agent_->set_passes_until_enrolled(value);
 }
 
+void RouterHost::set_direct_peers(std::shared_ptr<const DirectPeers> peers) {
+  table_inputs_.direct_peers = std::move(peers);
+  snapshot_.table = std::make_shared<ForwardingTable>(table_inputs_, snapshot_.table.get());
+}
+
 std::vector<PortOutput> RouterHost::forward_datagram(Origin origin, ByteView bytes,
                                                      bool ignores_lease) {
   if (!is_running() || is_paused()) return {};
@@ -117,6 +122,7 @@ ControlNode& RouterHost::create_node() {
     configs.push_back({side.side, *side.descriptor, side.states.back()});
   }
   table_inputs_.states.clear();
+  table_inputs_.direct_peers.reset();
   snapshot_ = {.table = std::make_shared<ForwardingTable>(table_inputs_, nullptr),
                .process_start_time = read_clock().boot,
                .first_nonce = mix_bits(snapshot_.first_nonce)};

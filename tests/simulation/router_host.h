@@ -34,6 +34,13 @@ class RouterHost final : public Host, private Enforcer {
   /// Changes the configuration, and reloads it if the process runs.
   void set_passes_until_enrolled(bool value);
 
+  /// These two require a running process.
+  void set_direct_peers(std::shared_ptr<const DirectPeers> peers);
+  [[nodiscard]] OfferDeadlines& get_offer_deadlines(Side side) {
+    return agent_->get_offer_deadlines(side);
+  }
+  [[nodiscard]] const ForwardingSnapshot& get_snapshot() const { return snapshot_; }
+
   /// Returns what the packet path sends for one input. Only a faulty router `ignores_lease`.
   std::vector<PortOutput> forward_datagram(Origin origin, ByteView bytes,
                                            bool ignores_lease = false);

@@ -53,6 +53,17 @@ def read_guide(name, manual_directory=MANUAL_DIRECTORY):
     return (manual_directory / f"{name}.md").read_text()
 
 
+def read_section(page, title):
+    return read_guide(page).split(f"\n## {title}")[1].split("\n## ")[0]
+
+
+def read_commands(page, title):
+    """Returns the Bash blocks of the section whose title starts with `title`."""
+    blocks = re.findall("(?s)```bash\n(.*?)```", read_section(page, title))
+    assert blocks, f"section {title=} has no commands"
+    return "".join(blocks)
+
+
 def parse_blocks(text):
     """Returns (user names, commands) for each code block."""
     blocks = re.findall(r"```bash\n# As ([^\n]+)\n(.*?)```", text, re.DOTALL)

@@ -94,6 +94,16 @@ class Lab:
         self.start(router)
         return self._second_routers[router.name]
 
+    def peer(self, first, second):
+        """Runs `lab peer`, and gives the members' second routers the same entries."""
+        self.run("peer", first, second)
+        for member in first, second:
+            if router := self._second_routers.get(member.describe_second_router().name):
+                path, marker = self.get_config_path(router), "[[member.peer]]"
+                _, *entries = self.get_config_path(member).read_text().partition(marker)
+                path.write_text(path.read_text().partition(marker)[0] + "".join(entries))
+                run_zanmere("config", "reload", path, router.pid)
+
     def read_registry(self, alliance, *arguments):
         """Returns the parsed output of `member list --json`."""
         return json.loads(self.administer(alliance, "member", "list", "--json", *arguments).stdout)

@@ -32,6 +32,8 @@ class Prober {
   /// Sends the channel's due path probes, MTU probes and tail probe. Returns when the next is due.
   BootTime probe_channel(const BatchContext& context, Channel& channel);
 
+  /// Probes the channels that are down or, if none is, the first.
+  void probe_neighbor(const BatchContext& context, Neighbor& neighbor);
   /// Keeps the round trips current that the acknowledgements to `sender` report.
   void probe_detour_candidates(const BatchContext& context, const Neighbor& sender);
   /// Probes some peers whatever the traffic, for readiness and status.
@@ -61,8 +63,6 @@ class Prober {
   void update_route(const BatchContext& context, Route& route);
   /// Probes the sibling borders that may have to relay the packets of `route`, or offer a detour.
   void probe_siblings(const BatchContext& context, const Route& route, bool has_new_failure);
-  /// Probes the channels that are down or, if none is, the first.
-  void probe_neighbor(const BatchContext& context, Neighbor& neighbor);
   void probe_paths(const BatchContext& context, Channel& channel, PathMask paths,
                    std::optional<std::uint16_t> size = std::nullopt);
   void poll_group(const BatchContext& context, PollGroup& group);

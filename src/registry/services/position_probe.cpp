@@ -76,7 +76,9 @@ void PositionProbe::handle_report(const PositionReport& report, BootTime now) {
     if (process.id != report.process_id) process = {report.process_id};
     context_.confirmations.record_acknowledgement(ledger, report.router, revision, process.history);
     context_.confirmations.record_answer(report.router, query.round, process.history);
-    context_.record_position(report.router, revision, query.confirmed_revision);
+    context_.record_position(
+        report.router, revision,
+        std::min(query.confirmed_revision, report.max_settled_revision.value_or(revision)));
   }
 }
 

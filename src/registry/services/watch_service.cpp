@@ -33,7 +33,8 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
     // A router that has the state from another server is sent no update that it would acknowledge.
     record_acknowledgement(client_key, session, {watch->version, 0, watch->digest});
   } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
-    session.feed.record_acknowledgement(acknowledgement->version, acknowledgement->digest);
+    if (!acknowledgement->is_delayed)
+      session.feed.record_acknowledgement(acknowledgement->version, acknowledgement->digest);
     record_acknowledgement(client_key, session, *acknowledgement);
   } else if (const auto* report = std::get_if<WitnessReport>(&message)) {
     witnesses_.handle_report(client_key, session.witness, *report, now);

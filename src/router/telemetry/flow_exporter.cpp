@@ -21,7 +21,7 @@ std::string get_interface_name(FlowInterface interface, const AddressTable& tabl
   if (interface >= FlowInterface::kFirstLink &&
       if_indextoname(get_offset(FlowInterface::kFirstLink), link_name.data()) != nullptr)
     return fmt::format("link:{}", link_name.data());
-  for (const auto& [side, participant] : table.get_owners()) {
+  for (const auto& [side, participant, direct_peer] : table.get_owners()) {
     if (get_participant_interface(side, participant->id) == interface)
       return fmt::format("{}:{}", side == Side::kUpper ? "peer" : "lower", participant->name);
   }

@@ -1,15 +1,6 @@
 #include "simulation/paths/signal_network.h"
 
 namespace zanmere::simulation {
-namespace {
-
-void rebuild_table(PathRouter& router) {
-  router.snapshot.table =
-      std::make_shared<ForwardingTable>(router.inputs, router.snapshot.table.get());
-  ++router.snapshot.serial_number;
-}
-
-}  // namespace
 
 SignalNetwork::SignalNetwork(std::uint64_t random_seed, const PathTopology& topology,
                              HandlerFactory make_handlers)
@@ -24,8 +15,16 @@ SignalNetwork::SignalNetwork(std::uint64_t random_seed, const PathTopology& topo
 void SignalNetwork::restart_router(PathRouter& router) {
   start_router(router);
   router.inputs.first_epoch = compute_first_epoch(read_clock(router).wall);
-  rebuild_table(router);
+  publish_table(router);
   start_control_thread(router);
+}
+
+void SignalNetwork::publish_table(PathRouter& router) {
+  router.snapshot.table =
+      std::make_shared<ForwardingTable>(router.inputs, router.snapshot.table.get());
+  ++router.snapshot.serial_number;
+  for (std::size_t index = 0; index < router.workers.size(); ++index)
+    wake_worker(router, index, {});
 }
 
 void SignalNetwork::start_control_thread(PathRouter& router) {
@@ -51,7 +50,7 @@ void SignalNetwork::edit_state(std::size_t first_stage,
         edit(edited->state);
       }
       state = edited;
-      rebuild_table(router);
+      publish_table(router);
       schedule_poll(router);
     }
   }

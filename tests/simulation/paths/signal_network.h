@@ -20,6 +20,12 @@ class SignalNetwork : public LinkedNetwork {
                 HandlerFactory make_handlers);
 
   void restart_router(PathRouter& router);
+  /// Derives the router's table from its inputs, and wakes its workers.
+  void publish_table(PathRouter& router);
+  /// Makes the control thread hang until the router restarts.
+  void stop_control_thread(const PathRouter& router) {
+    controls_.at(&router)->poll_time = Duration::min();
+  }
   /// Applies `edit` to the state of the alliance that joins `first_stage` and the next stage.
   void edit_state(std::size_t first_stage, const std::function<void(AllianceState&)>& edit);
 

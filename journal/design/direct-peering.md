@@ -1,0 +1,67 @@
+# Direct peering
+
+## The problem
+
+Two networks with an exchange link sent 20 MB to each other. Before they joined, all of it crossed the exchange. Afterwards all of
+it crossed paid transit, because they were in different regions, as 98% of the pairs of 3,000 members are. Carriers receive about
+half of their traffic by peering, so this was the first reason not to join.
+
+Peering does not lift the bound of the top tier. With every member's 32 best peers, it removes 1% of that tier's load for uniform
+traffic, 10 to 23% for gravity models, and about 42% if each member has a Zipf ranking of its own (calculated from the 3,000
+networks with the most prefixes).
+
+## The invariant
+
+A router accepts directly only what every border on the path would have accepted within the last 3 s, under a lease that still
+runs. `docs/peering.md` has the rules. Let a removal be confirmed at t. The challenge precedes each border's check, so an offer ends
+at most 3 s after it. A border checks only while its lease lasts 3.1 s more, and no lease on the old revision outlasts t + 15 s. No
+wall clock is involved. A Spin model of one border and one peer had no violation in 111,150 states, and one for each omitted rule:
+the delay of the settlement, the delay after a start, the bound by the lease, and the challenge.
+
+| Rejected | Why |
+|---|---|
+| Offers that are checked like a packet's source | A further sender would attract the owner's traffic. An offer would also outlive the quarantine, which lasts under 0.1 s. |
+| Digests in place of ranges | Each top-level border would cache the ranges of up to 3,000 members. |
+| Registries sign or lease the facts | A signature is not fresh. A router would need leases from up to 65 foreign alliances, whose settlements must wait for it. |
+| An exchange point as an alliance | Its registry is a second authority over addresses, and needs the same lease to learn of a removal. |
+
+## Decisions in the code
+
+**A direct peer is an `Owner` that owns nothing.** The first plan gave its routers the owner index of the edge, and dropped foreign
+sources in an extra stage. Any code that trusts `Peer::owner` would then trust the peer as a border. The signal router does, so a
+peer could have sent offers for any address over the direct link. Now the rules refuse everything from a direct peer. One stage
+(`resolve_direct_senders`) lends it the edge's rights for its offered sources, and another (`select_direct_routes`) redirects first
+transmissions. A resend asks the rules again, and so takes the hierarchy without a line of code. A router without peers pays two
+branches and one comparison for each group of 64 frames.
+
+**No header flag, and no third `Side`.** The top bit of the sender's identifier marks a direct peer. Many places index the states by
+`Peer::side`, and each of them would have needed a special case.
+
+**The offered sets are labels of the same lookup**, but no part of `AddressClass`. The gateway's decision matrix has a limit on
+distinct classes, which 64 peers would exceed.
+
+**A deadline is an atomic of its offer.** Renewals publish no table. A new offer has a new atomic, so it cannot extend the old key.
+`StreamIndex` skips the check of a known header, so it forgets its records at the earliest deadline of their senders.
+
+**Each pair of routers has its own exchange key.** With one key for all peers, removing and adding an entry within 1.5 s would
+erase the replay windows and keep the key.
+
+**No hold-down timer.** The plan was to leave a path for 10 s after a timeout or 0.4% loss, doubling to 5 minutes. One stall of a host
+would then move all traffic to transit, and a saturated TCP connection would keep it there. The weight that already moves flows between
+borders does the job: loss halves the flows on the link in each timeout, and they return within 4 s.
+
+**A border lowers the revision in its acknowledgement**, so the leader's rule of settlement is unchanged. The later acknowledgement has
+the flag `is_delayed`, because the leader would otherwise take it as the answer to an update that is still in transfer.
+
+**A signal has its time of arrival.** A control thread that pauses after reading its clock would otherwise check a fresh offer
+against a lease that has ended.
+
+**Requests are not authenticated.** Any member can name a peer's router in one. The answer goes to the configured address, and
+requests from the peer's offered addresses have a token bucket of their own. A flood can thus delay only the first offer, and only
+if it hits both ends. Members of one region can together exhaust its rate of offers at the next border, which moves traffic to the
+hierarchy and loses none.
+
+## What the guide got wrong
+
+It put `outside` on the first upstream's link. That link's failure stopped all member traffic while BGP moved the rest, and no
+exchange route led to that address, even inside a region. It now uses a loopback address of the member's own prefix.

@@ -1,0 +1,1 @@
+add_module(peering zanmere_signaling)
