@@ -99,6 +99,8 @@ test-installation: package
 	tests/installation/run.sh build/installation first_member build/zanmere_*.deb
 	tests/installation/run.sh build/installation operation build/zanmere_*.deb
 	tests/installation/run.sh build/installation ipsec build/zanmere_*.deb
+	cmake --build build --target gateway_test
+	tests/installation/run-programs.sh build/installation build/bin/gateway_test
 
 test-dpdk-cards: package
 	@scripts/install-packages.sh scripts/packages-installation.txt
