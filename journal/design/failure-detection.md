@@ -39,6 +39,41 @@ round trips" from 17 ms on, so it stays as the upper bound, and keeps its job fo
 
 A wrong conclusion is cheap. The copies and the new packets reach the other border in order, and the rewind waits for 40 ms of silence.
 
+## Measurements
+
+`bench.failover_at_peak` on an otherwise idle machine with 32 virtual CPUs: three alternating runs of each commit, each with one kill and one stop. Both commits
+have the rate controller, and got the same rate. A cell has the longest delays in milliseconds.
+
+| | Timeout of 65 ms | Probe |
+|---|---|---|
+| DPDK, 2.14 Mpps | 84, 78, 86*, 88*, 71, 80 | 21, 20, 86*, 37*, 26, 25 |
+| Reordered in each fault | about 32,000 | 0, and 41,422 in the one of 86 ms |
+| Sockets, 1.39 Mpps | 73, 69, 453*, 688*, 71, 71 | 21, 26, 21, 26, 24, 26 |
+| Lost | 140,637 in the one of 688 ms | 0 |
+
+\* The host withheld over 60 s of CPU time during that series. The probe's DPDK series then had a delay of 193 ms and lost 576 packets *without* a fault. In the
+other series, the longest delay without a fault was 5 to 14 ms.
+
+`bench.bursts` sent 20,000 packets/s for 2 s after 4 s of silence, among 200 members and 18 borders. There are three runs, and none lost or reordered a packet.
+
+| 99th percentile; longest delay, in ms | No fault | A border is killed |
+|---|---|---|
+| Zipf rates | 1.4 to 2.0; 9 | 1.4 to 2.2; 40 |
+| One member sends to all | 1.0 to 1.2; 5 | **9.2, 11.8, 16.0**; 36 |
+
+The last cell misses the goal of 10 ms in two runs. The failed border has a third of that member's flows, and they wait for about 100 ms of a burst of 2 s, which is over 1% of the packets.
+
+On a busy machine, the `1x2x1` lab at 2 Mpps lost 0, 5,159 and 123,555 packets in three faults, before the first router. Its members are the limit, and most of their extra work is now the rewind.
+
+In the simulation, the faults of capped, slow and lossy borders failed in 10 of 960 runs with the probe, and in 18 without.
+
+## What remains
+
+- **The rewind** sends the last 70 ms or more again, oldest first and at four times their rate, although nearly all have arrived. At 80% load and a round trip of 16 ms, its queue
+  adds up to 23 ms, and `DeadBorderTest` then misses its limit by 1 ms with 3 of 10 other seeds. It also still starts 40 to 100 ms after the failure, so a packet that a border has
+  acknowledged and then lost with its power waits that long. A slow rewind that starts at once with the newest packets should help both.
+- A busy channel whose alternatives have no traffic probes after 24 ms instead of 8, because no other acknowledgement makes the worker look at it.
+
 ## What failed
 
 - **The first version gained nothing**, although it noticed the failure after 16 ms: the longest delay stayed at 71 to 77 ms. The probes that follow a failure
