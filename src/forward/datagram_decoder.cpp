@@ -24,10 +24,11 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
         frames, [&](const Frame& frame) { accept_bare_frame(context, batch, frame, packets); });
   }
   streams_.prepare_records(context.table, context.now, context.header_checker.get_nonce());
-  // A header spans two lines.
+  // A header spans two lines. The second address is an integer, because a frame can end before it.
   for (const Frame& frame : frames) {
     __builtin_prefetch(frame.data);
-    __builtin_prefetch(frame.data + kTagHeaderSize);
+    __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(frame.data) +
+                                                     kTagHeaderSize));
   }
   std::size_t count = check_headers(context, batch, frames, packets);
   replay_score_ -= std::min<std::size_t>(replay_score_, count);
