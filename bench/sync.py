@@ -12,6 +12,7 @@ import json
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bench.imports import NOTE_PATTERN, AddressSet, count_violations
@@ -21,7 +22,7 @@ STAYRTR = Path(__file__).resolve().parents[1] / "build/tools/usr/bin/stayrtr"
 CACHE_ENDPOINT = "127.0.0.1:3324"
 # The sync counts as finished once no process has saved a change for this long.
 QUIET_S = 15
-CHANGE_COUNT = 5
+CHANGE_COUNT = 3
 # By alliance path and participant
 Participants = dict[str, dict[str, list[int]]]
 
@@ -34,11 +35,14 @@ def start_process(stack: contextlib.ExitStack, log_path: Path, *command: object)
 
 def add_members(lab: Lab, regions: list[str], asns: list[int]) -> Participants:
     participants: Participants = collections.defaultdict(lambda: collections.defaultdict(list))
+    additions = []
     for index, asn in enumerate(asns):
         names = [*Path(regions[index % len(regions)]).parts[1:], f"as{asn}"]
-        lab.administer("/" + "/".join(names[:-1]), "member", "add", names[-1])
+        additions.append(("/" + "/".join(names[:-1]), "member", "add", names[-1]))
         for depth, name in enumerate(names):
             participants["/" + "/".join(names[:depth])][name].append(asn)
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda command: lab.administer(*command), additions))
     return participants
 
 
@@ -87,7 +91,9 @@ def main() -> None:
             log_paths.append(path.with_suffix(".log"))
             start_process(stack, log_paths[-1], PROGRAM, "lab", "admin", lab.directory, alliance,
                           "prefix", "sync", path)
-        while time.time() < max(find_last_change_time(log_paths), start_time + 45) + QUIET_S:
+        wait_until(lambda: all(": register " in path.read_text() for path in log_paths),
+                   "each process has registered prefixes", timeout_s=600)
+        while time.time() < find_last_change_time(log_paths) + QUIET_S:
             time.sleep(2)
         print(f"first sync: {find_last_change_time(log_paths) - start_time:.1f} s", flush=True)
         members = [member for region in arguments.regions

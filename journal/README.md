@@ -84,8 +84,10 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [The address life cycle](design/address-life-cycle.md)
 - [Delivering once in a transfer](design/transfer-switch.md)
 - [Importing prefixes](design/prefix-import.md)
+- [Prefixes that follow the RPKI](design/rpki-sync.md)
 - [Imports and enforcements that end no traffic](design/imports-without-outages.md)
 - [Administration commands](design/administration-commands.md)
+- [Commands that can be repeated](design/repeated-commands.md)
 - [Alliance status, flow export and the log of floods](design/flow-export.md)
 - [The lab's ports, processes and joins](design/lab.md)
 

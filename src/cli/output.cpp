@@ -52,8 +52,11 @@ std::string format_cell(const Json& value) {
   if (value.is_boolean()) return value ? "yes" : "no";
   if (!value.is_string()) return value.dump();
   const auto& text = value.get_ref<const std::string&>();
-  const auto is_control = [](unsigned char byte) { return std::iscntrl(byte) != 0; };
-  return std::ranges::any_of(text, is_control) ? fmt::format("{:?}", text) : text;
+  const auto is_printable_ascii = [](unsigned char byte) { return std::isprint(byte) != 0; };
+  if (std::ranges::all_of(text, is_printable_ascii)) return text;
+  // Terminals also obey the control characters above ASCII, and those that reverse the direction.
+  std::string escaped = fmt::format("{:?}", text);
+  return escaped.size() == text.size() + 2 ? text : escaped;
 }
 
 Table tabulate_records(const Json& records) {

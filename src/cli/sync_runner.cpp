@@ -15,6 +15,8 @@ constexpr Duration kBusyReadInterval = 250ms;
 constexpr Duration kIdleReadInterval = 2s;
 /// Each refusal is an entry of the registry's log, so a refused step is not repeated sooner.
 constexpr Duration kRetryInterval = 15s;
+/// A replica renews no lease while it applies a request, and each participant adds to that time.
+constexpr std::size_t kMaxStepCount = 128;
 
 std::string_view get_verb(SyncAction action) {
   constexpr std::array kVerbs{"register", "enforce", "withdraw"};
@@ -106,7 +108,9 @@ void SyncRunner::run_plan(const RegistrySession& session, const CacheSnapshot& s
   next_plan_time_ = steps.empty() ? now + kRetryInterval : now;
   if (!steps.empty()) progress_.wait_reason = "saving " + describe_step(steps.front());
   std::erase_if(steps, [&](SyncStep& step) { return !prepare_step(session, step); });
-  if (!steps.empty()) submit_steps(session, steps);
+  for (std::size_t first = 0; first < steps.size(); first += kMaxStepCount)
+    submit_steps(session,
+                 std::span(steps).subspan(first, std::min(kMaxStepCount, steps.size() - first)));
 
   progress_.refusal = refusals_.empty() ? "" : refusals_.begin()->second.cause;
   for (const SyncParticipant& participant : config_.participants) {

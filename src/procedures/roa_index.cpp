@@ -5,10 +5,16 @@
 #include "net/ip_packet.h"
 
 namespace zanmere {
+namespace {
+
+constexpr auto kGetKey = [](const RouteOrigin& origin) {
+  return std::tie(origin.prefix, origin.asn);
+};
+
+}  // namespace
 
 RoaIndex::RoaIndex(std::vector<RouteOrigin> origins) : by_prefix_(std::move(origins)) {
-  std::ranges::sort(by_prefix_, {},
-                    [](const RouteOrigin& origin) { return std::tie(origin.prefix, origin.asn); });
+  std::ranges::sort(by_prefix_, {}, kGetKey);
   by_prefix_.erase(std::unique(by_prefix_.begin(), by_prefix_.end()), by_prefix_.end());
   by_asn_ = by_prefix_;
   std::ranges::stable_sort(by_asn_, {}, &RouteOrigin::asn);
@@ -34,6 +40,13 @@ ImportSource RoaIndex::select_source(const SyncParticipant& participant) const {
       file.origins.push_back(*row);
   }
   return select_import_source(file, options, {});
+}
+
+std::vector<RouteOrigin> RoaIndex::list_differences(const RoaIndex& other) const {
+  std::vector<RouteOrigin> differences;
+  std::ranges::set_symmetric_difference(by_prefix_, other.by_prefix_,
+                                        std::back_inserter(differences), {}, kGetKey, kGetKey);
+  return differences;
 }
 
 std::uint64_t RoaIndex::compute_fingerprint() const {

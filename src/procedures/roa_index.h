@@ -16,6 +16,9 @@ class RoaIndex {
   /// Returns what an import of all records would select. It is empty if `participant` has no ROA.
   [[nodiscard]] ImportSource select_source(const SyncParticipant& participant) const;
 
+  /// Returns the records that only one of the two indexes has.
+  [[nodiscard]] std::vector<RouteOrigin> list_differences(const RoaIndex& other) const;
+
   /// Records that differ only in their maximum length count once.
   [[nodiscard]] std::size_t get_record_count() const { return by_prefix_.size(); }
   [[nodiscard]] std::size_t count_records(std::uint32_t asn) const { return find_rows(asn).size(); }

@@ -32,9 +32,10 @@ RangeSet select_enforced(const AllianceState& state, const RangeSet& scope) {
 
 /// Returns the addresses for which the longest ROA is another network's, or not only the member's.
 RangeSet find_contested_ranges(const ImportSource& source) {
-  if (source.conflicts.empty()) return {};
+  const RangeSet scope(
+      transform_elements(source.conflicts, [](const auto& entry) { return entry.first; }));
   std::map<Prefix, std::size_t> labels;
-  for (const Prefix& prefix : source.prefixes) labels[prefix] = 0;
+  for (const Prefix& prefix : scope.select_overlapping(source.prefixes)) labels[prefix] = 0;
   for (const auto& [prefix, conflict] : source.conflicts) labels[prefix] = 1;
   const auto prefixes = transform_elements(labels, [](const auto& entry) {
     return LabelledPrefix{entry.first, entry.second};
@@ -91,25 +92,46 @@ std::vector<Prefix> select_enforced_additions(const AllianceState& state,
   return gained.select_overlapping(prefixes).to_vector();
 }
 
-void report_notes(const std::vector<ImportNote>& notes, const ImportSource& source,
-                  const AllianceState& state, const Participant& participant, SyncPlan& plan) {
-  const bool is_member = participant.kind == ParticipantKind::kMember;
-  const RangeSet tagged = is_member && !source.conflicts.empty()
-                              ? select_tagged(state, participant.owned - participant.withheld)
-                              : RangeSet();
-  const RangeSet contested = tagged.empty() ? RangeSet() : tagged & find_contested_ranges(source);
+/// Returns the part of `source` whose outermost prefixes contain one of `prefixes`. An import
+/// treats each of those independently.
+ImportSource restrict_source(const ImportSource& source, const std::vector<Prefix>& prefixes) {
+  const RangeSet blocks(RangeSet(prefixes).select_overlapping(source.prefixes));
+  ImportSource part{source.format, blocks.select_overlapping(source.prefixes)};
+  std::ranges::copy_if(source.conflicts, std::inserter(part.conflicts, part.conflicts.end()),
+                       [&](const auto& entry) { return blocks.contains(entry.first); });
+  return part;
+}
+
+/// Adds to `common_state` only `participant` and those others of `state` that have addresses in
+/// `scope`. An import's plan takes several set operations for each participant.
+AllianceState select_involved(AllianceState common_state, const AllianceState& state,
+                              const Participant& participant, const RangeSet& scope) {
+  std::ranges::copy_if(state.participants, std::back_inserter(common_state.participants),
+                       [&](const Participant& other) {
+                         return other.id == participant.id ||
+                                (!other.sendable.empty() && other.sendable.overlaps(scope)) ||
+                                !scope.select_overlapping(other.prefixes).empty();
+                       });
+  return common_state;
+}
+
+/// Returns the conflicts of `source` that it has reported.
+std::set<Prefix> report_contested_ranges(const ImportSource& source, const RangeSet& contested,
+                                         const AllianceState& state, const Participant& participant,
+                                         SyncPlan& plan) {
+  const RangeSet tagged =
+      select_tagged(state, (contested & participant.owned) - participant.withheld);
+  std::set<Prefix> reported;
+  if (tagged.empty()) return reported;
   for (const auto& [prefix, conflict] : source.conflicts) {
-    if (!contested.overlaps(RangeSet(prefix))) continue;
+    if (!tagged.overlaps(RangeSet(prefix))) continue;
+    reported.insert(prefix);
     plan.alerts.insert(fmt::format(
         "{}: {} keeps its stage, although {}; if that network sends from it, use `prefix "
         "exclude` or `prefix share`",
         participant.name, to_string(prefix), conflict.cause));
   }
-  for (const auto& [prefix, reason, text] : notes) {
-    if (source.conflicts.contains(prefix) && contested.overlaps(RangeSet(prefix))) continue;
-    const bool is_takeover = reason == ImportReason::kOtherParticipant;
-    (is_takeover ? plan.alerts : plan.notes).insert(participant.name + ": " + text);
-  }
+  return reported;
 }
 
 }  // namespace
@@ -130,25 +152,44 @@ SyncPlanner::SyncPlanner(SyncConfig config, SyncMemory memory)
 }
 
 void SyncPlanner::set_records(std::vector<RouteOrigin> origins, WallTime now) {
-  const RoaIndex index(std::move(origins));
+  const RoaIndex previous_index = std::exchange(index_, RoaIndex(std::move(origins)));
+  std::vector<Prefix> changed_prefixes;
+  std::vector<std::uint32_t> changed_asns;
+  for (const RouteOrigin& origin : index_.list_differences(previous_index)) {
+    changed_prefixes.push_back(origin.prefix);
+    changed_asns.push_back(origin.asn);
+  }
+  std::ranges::sort(changed_asns);
+  const auto has_changed = [&](std::uint32_t asn) {
+    return std::ranges::binary_search(changed_asns, asn);
+  };
+  const RangeSet changed_ranges(changed_prefixes);
   std::set<std::uint32_t> asns;
   for (Subject& subject : subjects_) {
     asns.insert(subject.config.asns.begin(), subject.config.asns.end());
-    ImportSource source = index.select_source(subject.config);
-    if (source.prefixes != subject.source.prefixes || source.conflicts != subject.source.conflicts)
-      subject.complete_plan.reset();
+    if (std::ranges::none_of(subject.config.asns, has_changed) &&
+        !subject.ranges.overlaps(changed_ranges))
+      continue;
+    ImportSource source = index_.select_source(subject.config);
+    for (const auto& [prefix, conflict] : source.conflicts) {
+      if (get_or_default(subject.source.conflicts, prefix) != conflict)
+        subject.new_conflicts.insert(prefix);
+    }
+    subject.ranges = RangeSet(source.prefixes);
+    subject.contested_ranges = find_contested_ranges(source);
     subject.source = std::move(source);
   }
-  foreign_count_ = record_count_ = index.get_record_count();
-  for (const std::uint32_t asn : asns) foreign_count_ -= index.count_records(asn);
+  foreign_count_ = index_.get_record_count();
+  for (const std::uint32_t asn : asns) foreign_count_ -= index_.count_records(asn);
   memory_.max_foreign_count = std::max<std::uint64_t>(memory_.max_foreign_count, foreign_count_);
-  const std::uint64_t fingerprint = index.compute_fingerprint();
+  const std::uint64_t fingerprint = index_.compute_fingerprint();
   if (fingerprint != memory_.fingerprint) memory_.change_time = now;
   memory_.fingerprint = fingerprint;
 }
 
 std::string SyncPlanner::find_cache_fault(WallTime now) const {
-  if (record_count_ == 0) return "the cache is empty";
+  const std::size_t record_count = index_.get_record_count();
+  if (record_count == 0) return "the cache is empty";
   if (now > memory_.change_time + kMaxExportAge) {
     return fmt::format("the cache is stale, because it has not changed since {}",
                        format_time(std::chrono::floor<std::chrono::seconds>(memory_.change_time)));
@@ -160,12 +201,12 @@ std::string SyncPlanner::find_cache_fault(WallTime now) const {
     if (entry != memory_.participants.end())
       absent_count += entry->second.seen.subtract_elements(subject.source.prefixes).size();
   }
-  if (absent_count > record_count_ ||
+  if (absent_count > record_count ||
       (lost_count >= kMinLostCount &&
        100 * lost_count >= kMinLostPercentage * memory_.max_foreign_count)) {
     return fmt::format(
         "the cache may lack a trust anchor, because it has lost {} records and has {}",
-        lost_count + absent_count, record_count_);
+        lost_count + absent_count, record_count);
   }
   return {};
 }
@@ -180,6 +221,7 @@ void SyncPlanner::update_memory(const Subject& subject, const AllianceState& sta
   ignored.erase(std::unique(ignored.begin(), ignored.end()), ignored.end());
   memory.seen = select_common(registered, memory.seen.add_elements(subject.source.prefixes))
                     .subtract_elements(PrefixList(ignored));
+  if (memory.unenforced.empty()) return memory.trials.clear();
   // An administrator who relaxes an address later must not be overruled, so each is enforced once.
   // `plan_registration` lists those again that are not registered yet.
   const RangeSet pending = memory.unenforced & participant.pending;
@@ -195,33 +237,42 @@ void SyncPlanner::update_memory(const Subject& subject, const AllianceState& sta
 void SyncPlanner::plan_registration(Subject& subject, const AllianceState& state,
                                     const Participant& participant, bool is_cache_complete,
                                     SyncPlan& plan) {
-  if (subject.complete_plan && subject.complete_plan->registered == participant.prefixes)
-    return report_notes(subject.complete_plan->notes, subject.source, state, participant, plan);
-  const ImportSource source =
-      select_registrable(subject.source, state, participant, is_cache_complete, plan);
-  ImportPlan import = plan_import(source, state, participant, {});
+  // Other autonomous systems inside a child's blocks may be its members.
+  const std::set<Prefix> reported =
+      participant.kind == ParticipantKind::kMember
+          ? report_contested_ranges(subject.source, subject.contested_ranges, state, participant,
+                                    plan)
+          : std::set<Prefix>();
+  // A child alliance has 100,000 prefixes, of which few change.
+  std::vector<Prefix> changed(subject.new_conflicts.begin(), subject.new_conflicts.end());
+  std::ranges::copy_if(
+      subject.source.prefixes.subtract_elements(get_registered_prefixes(participant)),
+      std::back_inserter(changed),
+      [&](const Prefix& prefix) { return !subject.source.conflicts.contains(prefix); });
+  if (changed.empty()) return;
+  const ImportSource source = select_registrable(restrict_source(subject.source, changed), state,
+                                                 participant, is_cache_complete, plan);
+  const AllianceState involved =
+      select_involved(common_state_, state, participant, RangeSet(source.prefixes));
+  ImportPlan import = plan_import(source, involved, participant, {});
   // An exclusion ends the tagging of its addresses, which only an administrator may decide.
   const RangeSet excluded(import.excluded);
   import.excluded = (excluded - select_tagged(state, excluded)).to_prefixes();
   const RangeSet tagged = select_tagged(state, RangeSet(import.native));
   std::erase_if(import.native, [&](const Prefix& prefix) { return tagged.contains(prefix); });
-  report_notes(import.notes, subject.source, state, participant, plan);
+  for (const auto& [prefix, reason, text] : import.notes) {
+    if (reported.contains(prefix)) continue;
+    const bool is_takeover = reason == ImportReason::kOtherParticipant;
+    (is_takeover ? plan.alerts : plan.notes).insert(participant.name + ": " + text);
+  }
 
   const std::vector<Prefix> added = import.added;
-  const std::vector<Prefix> enforced = select_enforced_additions(state, participant, added);
+  const std::vector<Prefix> enforced = select_enforced_additions(involved, participant, added);
   const std::vector<Prefix> on_trial = subtract_prefixes(added, enforced);
   // `make_changes` registers the announced prefixes on trial, and the others with the options.
   import.announced = on_trial;
   std::vector<Change> changes = make_changes(import, state, participant, kAdditionOptions);
-  if (changes.empty()) {
-    const PrefixList missing = subject.source.prefixes.subtract_elements(participant.prefixes);
-    const auto has_conflict = [&](const Prefix& prefix) {
-      return source.conflicts.contains(prefix);
-    };
-    if (std::ranges::all_of(missing, has_conflict))
-      subject.complete_plan = {participant.prefixes, std::move(import.notes)};
-    return;
-  }
+  if (changes.empty()) return subject.new_conflicts.clear();
   if (participant.kind == ParticipantKind::kMember) {
     RangeSet& unenforced = memory_.participants[participant.name].unenforced;
     unenforced = unenforced | (RangeSet(on_trial) - participant.owned);
@@ -238,7 +289,7 @@ void SyncPlanner::plan_enforcement(const Subject& subject, const AllianceState& 
   if (due.empty()) return;
   // Enforcement would drop the packets of another network that has a ROA.
   const RangeSet ranges = (RangeSet(due) & memory.unenforced & collect_settled_trials(state)) -
-                          find_contested_ranges(subject.source) - participant.withheld;
+                          subject.contested_ranges - participant.withheld;
   if (ranges.empty()) return;
   plan.steps.push_back({SyncAction::kEnforce,
                         participant.name,
@@ -286,6 +337,8 @@ void SyncPlanner::plan_withdrawal(const AllianceState& state, const Participant&
 SyncPlan SyncPlanner::make_plan(const AllianceState& state, WallTime now,
                                 const StepFilter& is_deferred) {
   SyncPlan plan;
+  common_state_ = state;
+  common_state_.participants = {};
   const std::string fault = find_cache_fault(now);
   if (!fault.empty()) plan.alerts.insert(fault + "; enforcing and withdrawing nothing");
   for (Subject& subject : subjects_) {

@@ -34,7 +34,7 @@ struct SyncPlan {
 class SyncPlanner {
  public:
   /// A cache that has lost at least this many records of unlisted networks, and this part of them,
-  /// may lack a trust anchor. RTR does not name them, and the smallest has 2% of all records.
+  /// may lack a trust anchor. RTR does not name them, and the smallest has about 4% of all records.
   static constexpr std::uint64_t kMinLostCount = 3;
   static constexpr std::uint64_t kMinLostPercentage = 1;
 
@@ -58,12 +58,11 @@ class SyncPlanner {
   struct Subject {
     SyncParticipant config;
     ImportSource source;
-    /// The last plan for `source`, if it had nothing left to register, and what it assumed.
-    struct CompletePlan {
-      PrefixList registered;
-      std::vector<ImportNote> notes;
-    };
-    std::optional<CompletePlan> complete_plan;
+    /// The addresses of `source`, and those of them that another network may use.
+    RangeSet ranges;
+    RangeSet contested_ranges;
+    /// The conflicts of `source` for which no plan has found nothing to change yet.
+    std::set<Prefix> new_conflicts;
   };
 
   /// Returns why the cache's silence about a ROA proves nothing, or an empty string.
@@ -80,8 +79,10 @@ class SyncPlanner {
   SyncConfig config_;
   SyncMemory memory_;
   std::vector<Subject> subjects_;
-  std::size_t record_count_ = 0;
+  RoaIndex index_{{}};
   std::size_t foreign_count_ = 0;
+  /// The state of the current plan, without its participants.
+  AllianceState common_state_;
 };
 
 }  // namespace zanmere

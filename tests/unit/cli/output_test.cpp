@@ -18,5 +18,14 @@ TEST(OutputTest, AlignsRecordsAndEscapesControlCharacters) {
             "as64500  no     -\n");
 }
 
+TEST(OutputTest, TextFromAnotherNetworkCannotControlATerminal) {
+  EXPECT_EQ(format_cell("Z\u00fcrich"), "Z\u00fcrich");
+  for (const char* text : {"a\u009b2J", "a\2332J", "a\u2028b"}) {
+    const std::string cell = format_cell(text);
+    EXPECT_TRUE(std::ranges::all_of(cell, [](unsigned char byte) { return std::isprint(byte); }))
+        << cell;
+  }
+}
+
 }  // namespace
 }  // namespace zanmere

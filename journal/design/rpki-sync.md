@@ -1,0 +1,54 @@
+# Prefixes that follow the RPKI
+
+**Problem.** A member's new ROA needed an import at three levels, in order, and an enforcement a day later. Until then the prefix had no
+traffic. A carrier has such changes every week.
+
+## One process for each alliance
+
+| Option | Result |
+|---|---|
+| Each replica reads a cache, and the ledger checks ROAs | The replicas would have to agree on a cache's content, and a faulty cache could change a ledger without any administrator's signature. |
+| One process with the keys of all levels | No such administrator exists. |
+| An ordinary administration client for each alliance | Chosen. It needs no new message. A level waits until its parent has delegated a prefix, so the processes need no contact with each other. |
+
+The plan for new prefixes is that of `prefix import`, with three differences. The sync leaves out prefixes for which the registry would refuse
+the whole request. It keeps only the exclusions of addresses that are not tagged yet, because any other lowers a stage. And it ends no exclusion
+whose ROA is gone, because a faulty cache would then cut off the network that uses it. A range that another AS claims during the trial is
+neither excluded nor enforced, which ends nobody's traffic.
+
+Only the member's alliance enforces. A parent withdraws a prefix once its own timer has ended and the addresses are no longer tagged. If it
+simply asked, the registry would refuse, and one region without `withdraw_after_seconds` would block all other withdrawals of that request.
+
+## What it remembers
+
+The registry records neither when a trial began nor why a prefix is registered. I considered the audit log, which has the sync's requests, but
+not the times at which ROAs were seen. A state file has both, and its loss only makes the sync do less.
+
+I first stored the *prefixes* that await enforcement. A new ROA that covers a prefix which an administrator had relaxed would then have
+enforced it. The file now has the *addresses* that the sync has brought, and loses each when it is enforced.
+
+## A faulty cache
+
+The timers use the time of the cache's last answer instead of the clock, and the client asks every second. A cache that hangs therefore needs
+no rule of its own.
+
+RTR does not name trust anchors. In the export of 2025-07-20 the smallest one has 3.6% of the records, so the loss of 1% of the unlisted
+networks' records counts as a missing one. The reference is the highest count so far. A true decline of that size therefore stops withdrawals
+until the RPKI has grown again, which is the safe side. A missing anchor with under 1% goes unnoticed, unless it has most of one member's ROAs.
+
+## librtr 0.8.0
+
+| Expected | Found |
+|---|---|
+| The manager's callback reports each update. | Only the first. The client replaces the socket's callback. |
+| It is silent. | Debian's build prints several lines to `stderr` for each query. The client replaces that C stream, and the log writes to the descriptor. |
+| It recovers from any error. | It keeps the old session and records until they expire. The client makes a new connection after each error. |
+
+## A fault of the import
+
+The first sync of a real export was refused for 2 of 200 networks. Each had a prefix that other networks' ROAs cover completely, and the
+registry refuses a request whose new addresses are all excluded. A repeated import had the same fault, so `plan_import` now skips such a prefix.
+
+## The file
+
+It was saved again in 26 ways. 12 gave the same result, and the others were refused with the line and the cause. They were invalid names or no TOML.
