@@ -15,7 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench.imports import NOTE_PATTERN, AddressSet, count_violations
+from bench.imports import AddressSet, count_violations
 from scripts.lab_client import PROGRAM, Lab, open_temporary_lab, wait_until
 
 STAYRTR = Path(__file__).resolve().parents[1] / "build/tools/usr/bin/stayrtr"
@@ -117,9 +117,8 @@ def main() -> None:
 
     for field in ("prefixes", "exclusions", "native"):
         print(f"{sum(len(member[field]) for member in members):8} {field}")
-    listed: dict[int, dict[str, str]] = {asn: {} for asn in asns}
-    for text_asn, note in re.findall(r" as(\d+): (.*)", log_text):
-        listed[int(text_asn)].update(NOTE_PATTERN.findall(note))
+    listed = {int(member["name"][2:]): dict.fromkeys(member["exclusions"] + member["native"], "")
+              for member in members if member["name"].startswith("as")}
     owned = {int(member["name"][2:]): AddressSet(member["owned"] + member["pending"])
              for member in members if member["name"].startswith("as")}
     if count_violations(origins, owned, listed, AddressSet(protected)) > 0:

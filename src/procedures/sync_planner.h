@@ -8,6 +8,19 @@
 
 namespace zanmere {
 
+/// The sync forces nothing.
+constexpr AdditionOptions kSyncOptions{
+    .refuses_takeover = true, .refuses_short_prefix = true, .refuses_disconnection = true};
+
+[[nodiscard]] inline PrefixList get_registered_prefixes(const Participant& participant) {
+  return participant.prefixes.subtract_elements(participant.draining_prefixes);
+}
+
+/// Returns the addresses in `scope` that are on trial or enforced.
+[[nodiscard]] inline RangeSet select_tagged(const AllianceState& state, const RangeSet& scope) {
+  return (scope & state.protected_ranges) - state.stages.untagged;
+}
+
 /// In the order in which they are saved. A ROA that replaces another thus leaves no gap.
 enum class SyncAction : std::uint8_t { kRegister, kEnforce, kWithdraw };
 

@@ -52,12 +52,20 @@ void refuse_departing_ranges(const AllianceState& state, const RangeSet& ranges)
       describe_ranges(departing), state.name);
 }
 
-void add_exclusions(const AllianceState& next, Participant& member, const PrefixList& prefixes) {
+void check_exclusion_count(const AllianceState& next) {
+  check_limit(collect_exclusions(next).get_range_count(), kMaxReportedExclusionCount,
+              "excluded ranges");
+}
+
+void add_unchecked_exclusions(Participant& member, const PrefixList& prefixes) {
   if (const PrefixList uncovered = select_uncovered(member, prefixes); !uncovered.empty())
     throw InputError("{} is not inside a prefix of {}", to_string(*uncovered.begin()), member.name);
   member.exclusions = member.exclusions.add_elements(prefixes);
-  check_limit(collect_exclusions(next).get_range_count(), kMaxReportedExclusionCount,
-              "excluded ranges");
+}
+
+void add_exclusions(const AllianceState& next, Participant& member, const PrefixList& prefixes) {
+  add_unchecked_exclusions(member, prefixes);
+  check_exclusion_count(next);
 }
 
 void remove_exclusions(const AllianceState& next, Participant& member, const PrefixList& prefixes) {
@@ -331,6 +339,7 @@ void update_prefixes(const AllianceState& previous, AllianceState& next, Partici
     }
     case PrefixAction::kExclude:
       record_exclusion_origin(participant, RangeSet(prefixes), change.is_import);
+      if (change.is_import) return add_unchecked_exclusions(participant, prefixes);
       return add_exclusions(next, participant, prefixes);
     case PrefixAction::kInclude:
       // The addresses return to their target stage, which only the root knows.
@@ -350,6 +359,14 @@ void update_prefixes(const AllianceState& previous, AllianceState& next, Partici
     default:
       throw InputError("unknown prefix action {}", static_cast<int>(change.action));
   }
+}
+
+void check_imported_exclusions(const AllianceState& next, const std::vector<Change>& changes) {
+  const auto imports_exclusions = [](const Change& change) {
+    const auto* update = std::get_if<UpdatePrefixes>(&change);
+    return update != nullptr && update->is_import && update->action == PrefixAction::kExclude;
+  };
+  if (std::ranges::any_of(changes, imports_exclusions)) check_exclusion_count(next);
 }
 
 void remove_uncovered_exclusions(const AllianceState& previous, AllianceState& next) {

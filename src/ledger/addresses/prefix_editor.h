@@ -29,4 +29,8 @@ void release_prefix(AllianceState& next, const Prefix& prefix);
 /// `participant` is the one that `change` names, or null.
 void set_stage(AllianceState& next, const Participant* participant, const SetStage& change);
 
+/// Must follow `update_prefixes` for all `changes`, and throws if the exclusions of imports exceed
+/// the limit. The check visits all exclusions, so a request for many participants makes it once.
+void check_imported_exclusions(const AllianceState& next, const std::vector<Change>& changes);
+
 }  // namespace zanmere

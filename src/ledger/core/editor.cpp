@@ -339,6 +339,7 @@ AllianceState edit_state(const Ledger& ledger, const std::vector<Change>& change
   AllianceState next = begin_revision(ledger.state);
   Editor editor(ledger, context, next);
   for (const Change& change : changes) std::visit(editor, change);
+  check_imported_exclusions(next, changes);
   remove_uncovered_exclusions(ledger.state, next);
   validate_state(next);
   apply_additions(ledger.state, next, changes, context);
