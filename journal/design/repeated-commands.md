@@ -19,9 +19,9 @@ The state can have a change that is not in force yet. The command then waits for
 replicas' own ledgers. Two must agree, and none that has the leader's revision may disagree. A lying leader can still succeed with the help of a follower that has not
 applied the addition yet, if the third replica is unreachable. No test has a lying leader for this.
 
-**Mistyped names.** The removal of a name that does not exist must succeed, or no playbook could contain one. A name that differs only in letter
-case is still refused, and so is the removal of a prefix whose addresses another participant has. `member leave` cannot tell a member that has
-left from one that was expelled.
+**Mistyped names.** My first version let the removal of any absent name succeed. An existing test showed what that means: `member remove` with a typing
+error exits 0, and the real member stays. A removal of a name or prefix is now unchanged only if the audit log has the same removal. That search reads
+the whole log, but only for a target that is already absent.
 
-**Changed tests.** Four expected a refusal for what is now unchanged: `member add` of an existing member, `identity create`, and twice the removal of an unknown
-name. Three now provoke the refusal with another command, and the fourth still checks that the key file stays the same.
+**Changed tests.** Two expected a refusal for what is now unchanged. `member add` of an existing member now names a further prefix, and the test of
+`identity create` still checks that the key file stays the same.

@@ -36,11 +36,29 @@ bool attaches_alliance(const ChangeRequest& request) {
   });
 }
 
+/// Returns whether the audit log has each of the `changes` that is a removal.
+bool has_saved_removals(const RegistrySession& session, std::vector<Change> changes) {
+  std::erase_if(changes, std::not_fn(is_removal));
+  if (changes.empty()) return true;
+  const auto match_entry = [&](const AuditEntry& entry) {
+    if (!entry.request) return;
+    for (const Change& saved : decode_request(*entry.request).changes)
+      std::erase_if(changes, [&](const Change& change) { return repeats_removal(change, saved); });
+  };
+  const Ledger ledger =
+      session.read_ledger({.include_audit_log = true, .address_scope = RangeSet()}).ledger;
+  std::ranges::for_each(ledger.audit_log, match_entry);
+  session.open_audit_chain(ledger.audit_head, 0)
+      .visit_records([&](const AuditReader::Record& record) { match_entry(record.entry); });
+  return changes.empty();
+}
+
 /// Returns `std::nullopt` if the registry is to decide on `request`, because the leader's state
 /// lacks its changes, has saved its idempotency key, or does not permit it.
 std::optional<Ledger> read_matching_ledger(const RegistrySession& session,
                                            const ChangeRequest& request,
-                                           const std::optional<RangeSet>& scope) try {
+                                           const std::optional<RangeSet>& scope,
+                                           bool checks_audit_log) try {
   LedgerReply reply =
       session.read_ledger({.address_scope = scope, .idempotency_key = request.idempotency_key});
   const AllianceState& state = reply.ledger.state;
@@ -48,6 +66,7 @@ std::optional<Ledger> read_matching_ledger(const RegistrySession& session,
       (attaches_alliance(request) && !reply.follows_parent))
     return std::nullopt;
   authorize_request(state, session.get_signing_key().public_key, request);
+  if (checks_audit_log && !has_saved_removals(session, request.changes)) return std::nullopt;
   return std::move(reply.ledger);
 } catch (const InputError&) {
   return std::nullopt;
@@ -60,7 +79,8 @@ std::optional<Revision> find_unchanged_revision(const RegistrySession& session,
   const std::optional<RangeSet> scope = find_change_scope(request.changes);
   std::optional<Revision> revision;
   session.wait_until_met([&]() -> std::string {
-    const std::optional<Ledger> ledger = read_matching_ledger(session, request, scope);
+    const std::optional<Ledger> ledger =
+        read_matching_ledger(session, request, scope, /*checks_audit_log=*/!revision);
     if (!ledger) {
       revision.reset();
       return {};

@@ -1,7 +1,5 @@
 #include "procedures/repetition.h"
 
-#include <boost/algorithm/string/predicate.hpp>
-
 #include "base/search.h"
 #include "ledger/addresses/attachment.h"
 #include "ledger/addresses/claims.h"
@@ -200,12 +198,8 @@ class ChangeMatcher {
     return is_member ? participant : nullptr;
   }
 
-  /// A name that differs only in letter case is a typing error, which must be refused.
   [[nodiscard]] bool is_absent(const std::string& name) const {
-    validate_name(name);
-    return std::ranges::none_of(state_.participants, [&](const Participant& participant) {
-      return boost::iequals(participant.name, name);
-    });
+    return state_.find_participant(name) == nullptr;
   }
 
   [[nodiscard]] const Router* find_router(const std::string& name) const {
@@ -225,7 +219,42 @@ class ChangeMatcher {
   const AllianceState& state_;
 };
 
+/// What a change takes away.
+struct RemovalTarget {
+  /// The alternative of `Change`, and the `PrefixAction` if it has one.
+  std::pair<std::size_t, PrefixAction> kind;
+  std::string name;
+  std::vector<Prefix> prefixes;
+};
+
+std::optional<RemovalTarget> find_removal_target(const Change& change) {
+  using enum PrefixAction;
+  const std::pair kind(change.index(), kRemove);
+  if (const auto* removal = std::get_if<RemoveParticipant>(&change)) return {{kind, removal->name}};
+  if (const auto* departure = std::get_if<StartDeparture>(&change))
+    return {{kind, departure->name}};
+  if (const auto* router = std::get_if<RevokeRouter>(&change)) return {{kind, router->name}};
+  if (const auto* holder = std::get_if<RevokeAdministrator>(&change)) return {{kind, holder->name}};
+  if (const auto* release = std::get_if<ReleasePrefix>(&change))
+    return {{kind, "", {release->prefix}}};
+  const auto* update = std::get_if<UpdatePrefixes>(&change);
+  if (update == nullptr ||
+      (update->action != kRemove && update->action != kInclude && update->action != kUnshare))
+    return std::nullopt;
+  return {{{change.index(), update->action}, update->participant, update->prefixes}};
+}
+
 }  // namespace
+
+bool is_removal(const Change& change) { return find_removal_target(change).has_value(); }
+
+bool repeats_removal(const Change& change, const Change& saved) {
+  const auto target = find_removal_target(change);
+  const auto saved_target = find_removal_target(saved);
+  return target && saved_target && target->kind == saved_target->kind &&
+         target->name == saved_target->name &&
+         includes_all(sort_prefixes(saved_target->prefixes), sort_prefixes(target->prefixes));
+}
 
 std::optional<RangeSet> find_change_scope(const std::vector<Change>& changes) {
   std::vector<RangeSet> scopes;

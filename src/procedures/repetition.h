@@ -14,4 +14,9 @@ namespace zanmere {
 /// to be confirmed or settled.
 [[nodiscard]] bool has_changes(const AllianceState& state, const std::vector<Change>& changes);
 
+/// Returns whether `change` takes something away. The state also lacks a mistyped name or prefix,
+/// so such a change is a repetition only if `repeats_removal` holds for a saved one.
+[[nodiscard]] bool is_removal(const Change& change);
+[[nodiscard]] bool repeats_removal(const Change& change, const Change& saved);
+
 }  // namespace zanmere

@@ -35,7 +35,7 @@ def test_refused_command_changes_nothing(region):
     for cause, command in [
         ("already exists", "member add as64500 --prefix 10.3.0.0/16"),
         ("must match", "member add a/b"),
-        ("no member", "member remove AS64500"),
+        ("no member", "member remove absent"),
         ("no member", "seed rotate absent"),
         ("host bits", "prefix add as64500 10.3.0.0/16 10.4.0.1/16"),
         ("10.2.0.0/16", "prefix add as64500 10.3.0.0/16 10.2.0.0/16"),

@@ -172,7 +172,7 @@ def test_surviving_replica_supplies_a_change_that_no_router_has(region, tmp_path
     expected_entries = region.read_audit_log()
     # A certificate reaches the log 0.5 s after its revision, and before any later request.
     time.sleep(2)
-    region.run("seed", "rotate", "unknown", expected_status=1)
+    region.run("member", "remove", "unknown", expected_status=1)
     survivor = region.lab.wait_for_leader(region.path)
     recovery.destroy_replicas()
     assert "no log" in recovery.run_command("--backup", tmp_path, expected_status=1).stderr

@@ -28,7 +28,7 @@ def test_refusal_names_its_cause_in_one_json_document(region, tmp_path):
         ('name "a/b" must match', "member", "add", "a/b"),
         ("host bits", "prefix", "add", "as64500", "10.4.0.1/16"),
         ("No such file", "member", "apply", tmp_path / "absent.csv"),
-        ("no member", "seed", "rotate", "absent"),
+        ("no member", "member", "remove", "absent"),
         ('idempotency key "a b" must match', "seed", "rotate", "--all", "--idempotency-key", "a b"),
         ("letter case", "member", "add", "AS64500"),
         ("letter case", "router", "add", "as64500", router_file),

@@ -68,6 +68,10 @@ def test_each_command_can_be_repeated_and_another_one_is_still_refused(region, r
     region.assert_refused("already exists", "admin", "add", "noc", administrator)
     region.assert_refused("is not among", "prefix", "remove", "as64510", "10.10.0.0/17")
     region.assert_refused("has no withdrawn", "prefix", "release", "10.10.0.0/16")
+    region.assert_refused("is not among", "prefix", "remove", "as64501", "10.33.0.0/16")
+    for group, verb in ("member", "remove"), ("member", "leave"), ("router", "revoke"), ("admin",
+                                                                                         "revoke"):
+        region.assert_refused("has no", group, verb, "absent")
     assert "permission denied" in run_zanmere(
         "member", "remove", "absent", "--identity", tmp_path / "noc", "--descriptor",
         region.get_descriptor_file(), expected_status=1).stderr

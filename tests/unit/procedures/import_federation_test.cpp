@@ -122,6 +122,23 @@ TEST_P(ImportFederationTest, NewPrefixThatOtherRoasCoverCompletelyIsNoRefusal) {
   EXPECT_EQ(describe_prefix(kNested), "unprotected");
 }
 
+TEST_P(ImportFederationTest, ExclusionsOfAllParticipantsInOneRequestShareTheLimit) {
+  const Rows rows{{1, kKept}, {2, kOther}, {2, "10.3.0.0/16"}};
+  for (const std::uint32_t asn : {1, 2}) import_downwards(asn, rows);
+  std::vector<Change> changes;
+  for (const auto& [name, prefix] : {std::pair("as1", kKept), std::pair("as2", "10.2.0.0/15")}) {
+    UpdatePrefixes change{.participant = name, .action = PrefixAction::kExclude, .is_import = true};
+    const Prefix block = parse_prefix(prefix);
+    for (Address address = block.address; block.contains(address); address.value += 2)
+      change.prefixes.push_back(make_prefix(address, 32));
+    EXPECT_NO_THROW(preview_changes(federation.get_ledger(region), {change}));
+    changes.emplace_back(std::move(change));
+  }
+
+  EXPECT_THAT([&] { preview_changes(federation.get_ledger(region), changes); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("excluded ranges")));
+}
+
 TEST_P(ImportFederationTest, ExpiredPrefixBecomesNativeAndReturnsWithoutLoss) {
   import_downwards(1, {{1, kKept}, {1, kOther}});
   watched_address = parse_prefix(kOther).address;
