@@ -8,6 +8,7 @@ import argparse
 import collections
 import contextlib
 import datetime
+import itertools
 import json
 import re
 import subprocess
@@ -42,7 +43,7 @@ def add_members(lab: Lab, regions: list[str], asns: list[int]) -> Participants:
         for depth, name in enumerate(names):
             participants["/" + "/".join(names[:depth])][name].append(asn)
     with ThreadPoolExecutor(16) as executor:
-        list(executor.map(lambda command: lab.administer(*command), additions))
+        list(executor.map(lab.run, itertools.repeat("admin"), *zip(*additions)))
     return participants
 
 
