@@ -15,23 +15,31 @@ was 400 to 1,700 ms. TCP never started it, and filled a busy border's buffer for
 | `QueueDelayEstimator` | The forward queue delay of one channel. The round trip bounds it, which removes clock drift and steps. |
 | `RoundMeter` | Rates, loss and queue delay of the packets that were sent at one rate, timed by the peer's clock |
 | `RateController` | Four phases: open, tracking, draining and competing |
-| `FairQueue` | The backlog of one channel: deficit round robin by origin, resends first. It drops only once it has grown for 1 s. |
+| `FairQueue` | The backlog of one channel: deficit round robin by origin, resends first. It drops only once it has grown for 1 s, or 2 s if it is short. |
+| `ArrivalMeter` | The tagged traffic that a router receives from all peers, which record 0x04 of its acknowledgements states |
 | `select_action` | The one pure function that chooses a packet's next step |
 | `OutgoingStream::is_overtaken` | Loss detection without a timeout, for each source port (RACK) |
 
 An open channel costs nothing per packet, and has no slow start. The limit starts when the queue has grown in two rounds. It is then
 the smoothed delivery rate times one plus a step, and the step brings the queue to a target of 1.5 ms at 1 GB/s, doubled for
-each sixteenth of that rate. Heavier senders thus yield first. A step that the queue does not answer doubles. No format changes. A
+each sixteenth of that rate. Heavier senders thus yield first. A sender with much excess has up to half that target. A step that the queue does not answer doubles. A
 receiver now acknowledges after 4 ms once it has 32 datagrams; with the 20 ms of release 0.4.0, rounds only take longer.
 
 A sender alone cannot tell a flood from other senders. When the queue overflows, it therefore sends at 7/8 of its deliveries for 250 ms.
 If all the traffic does that, the queue drains. If not, the sender competes with all its packets, and tries again. The tries are
 aligned on the peer's clock, which all its senders share.
 
+Native TCP causes little loss, so it needs another test. A sender competes once its deliveries and the receiver's total arrivals have both
+fallen by an eighth. If other members take the capacity, that total holds. A peer whose worker is over 75% busy is exempt, because its queue is its own.
+
+On a host that lacks CPU time, the queue of a stall ends by itself, and a limit only makes batches smaller and packets dearer. A worker that has waited
+for a CPU within 4 s therefore adds up to 750 ms to the target, but only while its mean offered rate is below the peer's recent peak of deliveries.
+
 **Why a rate, and no window.** An earlier prototype with a delay-based window failed 18 of the 501 path simulations, yielded to a flood (0.30
 against 0.60 of the link), and lost 16% of a CPU-bound border's goodput. A window also stops when acknowledgements are lost, and must be
 resized when the round trip changes. A rate has neither problem, but it needs the delivery rate, which is noisy. **Receiver credits** compete only where the
-receiver's CPU is the limit. A prototype, in the simulation only, had the same goodput and mostly a shorter delay (below). It is not part of this design yet.
+receiver's CPU is the limit. A prototype, in the simulation only, had the same goodput and mostly a shorter delay (below). Credits were not built:
+version 4 needs a controller in the sender anyway, so they would be a second one. The receiver's total gives that controller the one fact that it lacked.
 
 ## What failed
 
@@ -48,6 +56,15 @@ receiver's CPU is the limit. A prototype, in the simulation only, had the same g
 | Lower the capacity after each round | A sender that was descheduled measured a third of it. Real border: goodput 0.90 to 0.91. Without such rounds: 0.96 to 0.997. |
 | Reduce by 1/8 in the first round | The queue of a real border reached 60 to 128 ms, and took up to 380 ms to drain. The first step now predicts the queue. |
 | Lowest rate of 200 or 64 packets/s | Twelve channels at 200 nearly fill a link of 4,000 packets/s. At 64, a light member exceeds its part of a starved channel. |
+| No allowance for a lack of CPU time | 144 routers on 3 CPUs at 100,000 packets/s lost 3.6%, against 0 with the limiter. With the allowance: 0. |
+| An allowance only while the worker waits | 18 workers on 10 CPUs at 2 Mpps lost 18%: only a few samples in a second show the wait. Remembered for 4 s: 0.1% and 4%. |
+| An allowance whatever the offered rate | A real overload on a busy host then had a target of 500 ms. The light member's p99 was 1.1 s, and it lost 13,000 packets. |
+| Compete when the queue stays above twice the target | Real TCP, eight connections: 5% to 41% of the link. But TCP in a buffer of 10 ms never reaches that delay, and left 0.05 of 0.55. |
+| Compete when the own deliveries have fallen by a third, or by half | Right beside TCP. But 27 channels on three links took each other for TCP in 6 and 3 of 10 seeds. With the receiver's total: 0 of 10. |
+| End a drain after 125 ms without loss | It helps senders whose rates just fill the link, but a flood of 0.4 passed the test by chance. Senders with much excess now drain deeper. |
+| Smooth gains like losses | A sender at half of its part needed over 2 s to regain it, and dropped packets meanwhile. |
+| Hold an overload for 2 s | Drains come every 2 s, so their backlogs were dropped for ever after the congestion had ended. |
+| Skip a member's sibling only for a resend to a limited channel | `LongQueue` failed with 12 of 20 seeds. The sibling's channel is too sparse for a limit, and three timeouts of 630 ms outlast a stamp. With a long queue or heavy loss as further triggers: 1 of 20. |
 | Delete the spacing of late resends | Seven simulations fail, so it stays. |
 
 ## Deleted mechanisms and their tests
@@ -67,9 +84,14 @@ have become ordinary tests. These unit tests inspected deleted code:
 | `DividesTheLimitWithMaxMinFairness` | `FairQueueTest` |
 | `OnlyBestEffortCanBeUnaffected` | `PolicedTrafficClassCostsOtherClassesNothing`, `PreferredClassTest` |
 
+`test_differential.py` now accepts the DSCP value 0 for a resent packet, which replaces the class losses. `EndpointThatNeverAcknowledgesGetsOnlyProbes`
+runs at version 4, because version 5 also sends such an endpoint the nonce. All other path simulations ran at version 1, and now run at the newest.
+
 Nobody but the author has checked this list yet.
 
-## Measurements
+## Measurements of the first version
+
+These precede the receiver's total and the allowance for stalls.
 
 **Real borders**, on an idle 32-core machine: the limiter and this design alternately, five benchmarks at a time on separate CPUs. There are two runs
 of each, because the first of three pairs timed out. The host withheld much CPU time in all but this design's second run.

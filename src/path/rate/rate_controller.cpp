@@ -30,6 +30,8 @@ constexpr double kRoundWeight = 0.25;
 /// That of a round in which a higher rate has raised the deliveries. A sender below its part thus
 /// regains it within about a second.
 constexpr double kGainWeight = 0.75;
+/// The half-life of the highest rate of deliveries, in seconds.
+constexpr double kPeakHalfLife = 2;
 /// Added to the time in which a step corrects the queue, in seconds. It damps very short rounds.
 constexpr double kDampingTime = 0.02;
 /// A step that has no effect on the queue doubles in each round, from at least this value.
@@ -69,13 +71,12 @@ void RateController::expire_limit(BootTime now) noexcept {
   if (now > update_time_ + kIdleTimeout) enter_phase(Phase::kOpen, now);
 }
 
-void RateController::record_sample(DelaySample sample, bool has_backlog, BootTime now) noexcept {
+void RateController::record_sample(const DelaySample& sample, bool has_backlog,
+                                   BootTime now) noexcept {
   was_blocked_ |= has_backlog;
   if (phase_ == Phase::kCompeting && now >= end_time_ && round_count_ > 0 &&
       capacity_ >= kMinCapacity)
     start_drain(sample.peer_time, now);
-  // No stall explains a queue that has overflowed.
-  if (now < loss_time_ + 2 * kMaxDrainInterval) sample.stall_time = {};
   std::optional<Round> round = meter_.record_sample(sample, update_time_);
   if (!round) return;
 
@@ -83,6 +84,7 @@ void RateController::record_sample(DelaySample sample, bool has_backlog, BootTim
   // difference of their rates alone would make it.
   if (is_limited())
     round->target_delay -= (round->target_delay - round->jitter) * measure_excess(*round, now) / 2;
+  if (can_catch_up(*round, now)) round->target_delay += to_seconds(sample.stall_time);
 
   ++round_count_;
   queue_delay_ = round->queue_delay;
@@ -180,8 +182,9 @@ bool RateController::track_capacity(const Round& round, const DelaySample& sampl
       std::max(std::min(peak_capacity_, (1 + kResendAllowance) * measure_offered_rate(round, now)),
                capacity_);
   if (is_congested && is_displaced(sample)) {
-    capacity_ = rate_ = peak_capacity_;
-    start_competing(round, sample.peer_time, now);
+    start_competing(sample.peer_time, now);
+    capacity_ = peak_capacity_;
+    set_rate(capacity_, now);
     return false;
   }
   // A loss that remains below the capacity is random, and so is a slight one without a queue.
@@ -206,11 +209,12 @@ bool RateController::track_capacity(const Round& round, const DelaySample& sampl
   const bool is_overflowing =
       lossy_round_count_ >= kMaxLossyRoundCount || (is_lossy_ && round.loss_ratio > 2 * kDrainStep);
   const bool is_lower_bound =
-      !is_congested ? was_draining || was_late
-                    : was_draining && (is_lossy_ ? is_overflowing : round.delay_change == 0);
+      !is_congested
+          ? was_draining || was_late
+          : (was_draining || was_late) && (is_lossy_ ? is_overflowing : round.delay_change == 0);
   const double capacity =
       is_lower_bound ? std::max(round.delivered_rate, capacity_) : round.delivered_rate;
-  const bool has_changed = is_lossy_ || step_ >= kDrainStep || 2 * capacity < capacity_;
+  const bool has_changed = is_lossy_ || step_ >= kDrainStep;
   const bool has_gained = step_ > 0 && capacity > capacity_;
   capacity_ = std::lerp(capacity_, capacity,
                         has_changed  ? 1
@@ -261,7 +265,8 @@ bool RateController::check_drain(const Round& round, WallTime peer_time, BootTim
     // capacity by more than one step. Those with much excess give up the rest.
     apply_step(-kDrainStep * (1 + 2 * std::pow(measure_excess(round, now), 2)), now);
   } else {
-    start_competing(round, peer_time, now);
+    start_competing(peer_time, now);
+    apply_competing_rate(round, now);
   }
   return false;
 }
@@ -282,6 +287,14 @@ bool RateController::compete_for_capacity(const Round& round, BootTime now) noex
   enter_phase(Phase::kTracking, now);
   apply_step(2 * kDrainStep, now);
   return has_longer_path;
+}
+
+bool RateController::can_catch_up(const Round& round, BootTime now) noexcept {
+  const double offered_rate = is_limited() ? measure_offered_rate(round, now) : round.sent_rate;
+  mean_offered_rate_ = std::lerp(mean_offered_rate_, offered_rate, kRoundWeight / 2);
+  peak_delivered_rate_ = std::max(peak_delivered_rate_ * std::exp2(-round.duration / kPeakHalfLife),
+                                  round.delivered_rate);
+  return mean_offered_rate_ <= peak_delivered_rate_ && now > loss_time_ + kMaxDrainInterval;
 }
 
 bool RateController::is_displaced(const DelaySample& sample) const noexcept {
@@ -315,13 +328,11 @@ void RateController::enter_phase(Phase phase, BootTime now) noexcept {
   start_time_ = now;
 }
 
-void RateController::start_competing(const Round& round, WallTime peer_time,
-                                     BootTime now) noexcept {
+void RateController::start_competing(WallTime peer_time, BootTime now) noexcept {
   const Duration interval =
       std::min(kDrainTime * (2 << std::min(failure_count_++, 8U)), kMaxDrainInterval);
   enter_phase(Phase::kCompeting, now);
   end_time_ = find_aligned_time(interval, kDrainTime / 4, peer_time, now);
-  apply_competing_rate(round, now);
 }
 
 void RateController::start_drain(WallTime peer_time, BootTime now) noexcept {

@@ -36,7 +36,7 @@ class RateController {
     meter_.record_deliveries(counts);
   }
   /// Follows `record_deliveries`. A limit does not end while the channel `has_backlog`.
-  void record_sample(DelaySample sample, bool has_backlog, BootTime now) noexcept;
+  void record_sample(const DelaySample& sample, bool has_backlog, BootTime now) noexcept;
   /// Must be called when the peer fails. An outage says nothing about the capacity.
   void discard_round() noexcept { meter_.discard_round(); }
   /// Ends a limit for which no round has been measured for seconds. Requires an empty backlog.
@@ -58,6 +58,9 @@ class RateController {
   bool compete_for_capacity(const Round& round, BootTime now) noexcept;
   /// Returns by which part the next rate exceeds the capacity.
   [[nodiscard]] double compute_step(const Round& round) const noexcept;
+  /// Follows each round. Returns whether the peer has recently been fast enough for the offered
+  /// traffic, so that the queue of a stall would end without a limit.
+  bool can_catch_up(const Round& round, BootTime now) noexcept;
   /// Returns whether native traffic has taken the capacity that this sender has given up.
   [[nodiscard]] bool is_displaced(const DelaySample& sample) const noexcept;
   [[nodiscard]] double measure_offered_rate(const Round& round, BootTime now) const noexcept;
@@ -68,7 +71,7 @@ class RateController {
   [[nodiscard]] bool is_delay_constant(Duration duration, BootTime now) const noexcept;
 
   void enter_phase(Phase phase, BootTime now) noexcept;
-  void start_competing(const Round& round, WallTime peer_time, BootTime now) noexcept;
+  void start_competing(WallTime peer_time, BootTime now) noexcept;
   void start_drain(WallTime peer_time, BootTime now) noexcept;
   /// Sets the limit to `1 + step` times the rate that fills the capacity.
   void apply_step(double step, BootTime now) noexcept;
@@ -109,6 +112,9 @@ class RateController {
   /// The highest `capacity_` and `DelaySample::arrival_rate` since this sender last competed.
   double peak_capacity_ = 0;
   double peak_arrival_rate_ = 0;
+  /// These two are the state of `can_catch_up`.
+  double mean_offered_rate_ = 0;
+  double peak_delivered_rate_ = 0;
 };
 
 }  // namespace zanmere

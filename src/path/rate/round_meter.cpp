@@ -90,8 +90,7 @@ Round RoundMeter::measure_round(const DelaySample& sample) const noexcept {
           .fragment_count = std::max(std::ceil(mean_size / kUsualFragmentSize), 1.0),
           .queue_delay = to_seconds(min_queue_delay_),
           .jitter = to_seconds(delays_.get_jitter()),
-          .target_delay = compute_target_delay(delivered_rate) +
-                          to_seconds(delays_.get_jitter() + sample.stall_time),
+          .target_delay = compute_target_delay(delivered_rate) + to_seconds(delays_.get_jitter()),
           .duration = to_seconds(duration),
           .feedback_time = to_seconds(duration + sample.round_trip)};
 }

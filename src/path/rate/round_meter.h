@@ -32,9 +32,9 @@ struct DelaySample {
   /// Includes the offset between the two clocks.
   Duration forward_delay{};
   Duration round_trip{};
-  /// The delay that waits for a CPU can cause without any overload. The target delay includes it.
+  /// The delay that waits for a CPU can cause without any overload.
   Duration stall_time{};
-  /// The peer's worker has no spare CPU time, so the queue is its own and not a link's.
+  /// The peer's worker has little spare CPU time, so the queue is probably its own and no link's.
   bool is_peer_busy = false;
   /// The cost per second that the peer receives from all its senders, or 0 if it does not say.
   double arrival_rate = 0;

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 constexpr Duration kRecentReceptionTime = 60ms;
 constexpr Duration kConfirmedFailureTime = 1s;
 constexpr float kMaxWorkingLinkLossRatio = 0.1;
-constexpr float kMinBusyUtilization = 0.9;
+constexpr float kMinBusyUtilization = 0.75;
 
 /// Longer than the interval of a busy peer's acknowledgements, and shorter than the time from the
 /// last one of a failed peer to the first timeout.

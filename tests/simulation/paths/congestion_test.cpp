@@ -368,6 +368,16 @@ TEST(CongestionTest, WaitsForACpuStartNoLimit) {
   EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
 }
 
+TEST(CongestionTest, WaitsForACpuDoNotHideAnOverload) {
+  CongestedNetwork congested(take_random_seed(), kSuddenOverloads[2]);
+  for (PathRouter& router : congested.network.routers) router.counters.scheduling_delay = 1ms;
+  congested.send_load(500ms);
+  const CongestedNetwork::Result result = congested.measure_load(3s);
+
+  EXPECT_EQ(result.light_lost_count, 0) << congested.network.describe_drops();
+  EXPECT_LT(result.light_p99_delay / 1ms, 15);
+}
+
 TEST(CongestionTest, WorkerThatWaitsForACpuToleratesTheFirstStallOfAPeer) {
   PathNetwork network(take_random_seed(), {});
   network.scheduler.run_for(4s);
