@@ -178,9 +178,11 @@ bool RateController::track_capacity(const Round& round, const DelaySample& sampl
   }
   if (now > start_time_ + kMaxDrainInterval) failure_count_ = 0;
   // Native TCP takes all that this sender gives up, and never lets the queue fall to the target.
-  peak_capacity_ =
-      std::max(std::min(peak_capacity_, (1 + kResendAllowance) * measure_offered_rate(round, now)),
-               capacity_);
+  // The deliveries to a busy peer vary with its CPU time, so they have no peak to defend.
+  const double max_peak = (1 + kResendAllowance) * measure_offered_rate(round, now);
+  peak_capacity_ = sample.is_peer_busy || peak_capacity_ == 0
+                       ? 0
+                       : std::max(std::min(peak_capacity_, max_peak), capacity_);
   if (is_congested && is_displaced(sample)) {
     start_competing(sample.peer_time, now);
     capacity_ = peak_capacity_;
@@ -301,8 +303,7 @@ bool RateController::is_displaced(const DelaySample& sample) const noexcept {
   // The peer's arrivals hold if other members take the capacity. They also hold if most of them use
   // other links, so a very low rate counts by itself.
   const bool have_arrivals_fallen = sample.arrival_rate < (1 - kDrainStep) * peak_arrival_rate_;
-  return !sample.is_peer_busy &&
-         capacity_ < (have_arrivals_fallen ? 1 - kDrainStep : kMinCapacityRatio) * peak_capacity_;
+  return capacity_ < (have_arrivals_fallen ? 1 - kDrainStep : kMinCapacityRatio) * peak_capacity_;
 }
 
 double RateController::measure_offered_rate(const Round& round, BootTime now) const noexcept {
