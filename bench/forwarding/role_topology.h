@@ -34,6 +34,8 @@ struct RoleParameters {
   bool has_steering = true;
   /// For a member router: the last neighbor is no member, and is the other end of all flows.
   bool is_native = false;
+  /// Rules for single addresses of the neighbors, with a protocol that no packet has.
+  std::size_t filter_rule_count = 0;
 };
 
 /// The port of each neighbor is this value plus its index.
