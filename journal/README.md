@@ -81,6 +81,8 @@ file for each bug, named after its effect. An entry describes the code of its ti
 
 ### Addresses and commands
 
+- [Signals: control messages that travel hop by hop, and traces](design/signals.md)
+- [Filters that move to the source](design/filters.md)
 - [The address life cycle](design/address-life-cycle.md)
 - [Delivering once in a transfer](design/transfer-switch.md)
 - [Importing prefixes](design/prefix-import.md)

@@ -16,6 +16,15 @@ RateLimit get_rate_limit(SignalKind kind, const Peer& sender) {
   return {.burst_count = rate, .interval = Duration(1s) / rate};
 }
 
+OwnerIndex find_owner(const BatchContext& context, Side side, ParticipantId id) {
+  if (id == ParticipantId{}) return kNoOwner;
+  const std::vector<Owner>& owners = context.table.get_addresses().get_owners();
+  const auto owner = std::ranges::find_if(owners, [&](const Owner& candidate) {
+    return candidate.side == side && candidate.participant->id == id;
+  });
+  return owner != owners.end() ? owner - owners.begin() : kNoOwner;
+}
+
 bool is_working(const Neighbor* router) { return router->get_health() != Health::kDown; }
 
 /// Returns the router that follows `first_index` by `step_count` working ones, in a ring.
@@ -68,12 +77,17 @@ Neighbor* SignalPort::select_receiver(const BatchContext& context, const SignalE
     return peer != nullptr ? &paths_.get_neighbor(peer - context.table.get_peers().data())
                            : nullptr;
   }
-  const std::vector<Owner>& owners = context.table.get_addresses().get_owners();
-  const auto owner = std::ranges::find_if(owners, [&](const Owner& candidate) {
-    return candidate.side == envelope.side && candidate.participant->id == envelope.participant;
-  });
-  if (owner == owners.end()) return nullptr;
-  Route& route = paths_.get_route(owner - owners.begin());
+  if (const OwnerIndex peer = find_owner(context, envelope.side, envelope.direct_peer);
+      peer != kNoOwner) {
+    const StampedPacket packet{{}, Stamp::make_stamp(0, envelope.lane, 0), envelope.flow_hash};
+    const Route* route = paths_.find_direct_route(context, peer, packet);
+    // Without packets, only the probed channel shows a failure, and it need not be the lane's.
+    Neighbor* router = route != nullptr ? &route->select_router(envelope.flow_hash) : nullptr;
+    if (router != nullptr && is_working(router)) return router;
+  }
+  const OwnerIndex owner = find_owner(context, envelope.side, envelope.participant);
+  if (owner == kNoOwner) return nullptr;
+  Route& route = paths_.get_route(owner);
   if (!route.has_routers()) return nullptr;
   paths_.check_route(context, route);
   if (Neighbor* sibling = select_relay(context, route, envelope)) return sibling;

@@ -33,8 +33,8 @@ struct SignalTraits {
   std::string_view name;
   /// Borders route the signal by its addresses. Any other signal is for the router that gets it.
   bool is_routed = false;
-  /// A border that does not reach the next participant passes the signal to a sibling.
-  bool may_be_relayed = false;
+  /// The signal also takes a packet's other paths: through a sibling, and to a direct peer.
+  bool follows_packets = false;
   /// The signals per second that a router accepts from one member, and from one other participant.
   int member_rate = 0;
   int alliance_rate = 0;
@@ -49,7 +49,7 @@ constexpr auto kSignalTraits = std::to_array<SignalTraits>({
     {.name = "member_filters", .member_rate = 1'000, .alliance_rate = 1'000},
     {.name = "trace_request",
      .is_routed = true,
-     .may_be_relayed = true,
+     .follows_packets = true,
      .member_rate = 100,
      .alliance_rate = 5'000},
     {.name = "trace_reply", .member_rate = 2'000, .alliance_rate = 20'000},

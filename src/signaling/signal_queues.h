@@ -19,6 +19,9 @@ struct SignalEnvelope {
   std::uint32_t flow_hash = 0;
   std::uint8_t attempt = 0;
   bool may_be_relayed = false;
+  /// Unless it is 0, this direct peer gets the signal if it would get a packet with `lane`.
+  ParticipantId direct_peer{};
+  std::uint8_t lane = 0;
   /// Of a received signal.
   BootTime receive_time;
 };

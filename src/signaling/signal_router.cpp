@@ -16,17 +16,31 @@ void count_signal(SignalCounters& counters, SignalKind kind) {
 
 Verdict classify_transit(const SignalContext& context, const Peer& sender, const Signal& signal) {
   const Bytes packet = make_empty_packet(signal.source, signal.destination);
-  const PacketLabels labels = context.snapshot.table->get_addresses().find_labels(packet);
+  const AddressTable& addresses = context.snapshot.table->get_addresses();
+  const PacketLabels labels = addresses.find_labels(packet);
+  const bool follows_packets = get_traits(signal.kind).follows_packets;
+  // A direct peer has no rights of its own, so no other routed signal passes a direct link.
+  const OwnerIndex owner = sender.is_direct() && follows_packets
+                               ? addresses.resolve_sender(sender.owner, labels)
+                               : sender.owner;
   const Rules rules = context.snapshot.make_rules(context.now);
-  const Verdict verdict = rules.classify_tagged_packet(sender.owner, packet, labels);
+  const Verdict verdict = rules.classify_tagged_packet(owner, packet, labels);
   if (verdict.action == Action::kDrop) return verdict;
   // The sibling has checked the source.
-  if (sender.is_sibling())
-    return get_traits(signal.kind).may_be_relayed ? verdict : DropReason::kNoRoute;
+  if (sender.is_sibling()) return follows_packets ? verdict : DropReason::kNoRoute;
   const AddressClass& source = rules.resolve_source(packet, labels);
-  const bool is_permitted = source.get_users(sender.side).sender == sender.owner ||
-                            std::ranges::count(source.further_senders, sender.owner) > 0;
+  const bool is_permitted = source.get_users(sender.side).sender == owner ||
+                            std::ranges::count(source.further_senders, owner) > 0;
   return is_permitted ? verdict : DropReason::kSourceNotOwned;
+}
+
+/// Returns the direct peer that may get `packet` in place of `receiver`, or 0.
+ParticipantId find_direct_peer(const AddressTable& addresses, ByteView packet,
+                               OwnerIndex receiver) {
+  if (!addresses.has_direct_peers()) return {};
+  const Offerer* offerer = addresses.find_direct_receiver(addresses.find_labels(packet));
+  if (offerer == nullptr || offerer->voucher != receiver) return {};
+  return addresses.get_owners()[offerer->owner].participant->id;
 }
 
 }  // namespace
@@ -80,7 +94,7 @@ void SignalRouter::route_signal(const SignalContext& context, const Peer& sender
     return handler.handle_signal(context, sender, signal);
   if (verdict.action == Action::kTag && handler.accept_transit(context, sender, signal)) {
     return send_to_participant(context, verdict.next_owner, signal,
-                               get_traits(signal.kind).may_be_relayed && !sender.is_sibling());
+                               get_traits(signal.kind).follows_packets && !sender.is_sibling());
   }
   count_signal(queues_.refused_counts, signal.kind);
   if (verdict.action == Action::kDrop)
@@ -107,14 +121,17 @@ void SignalRouter::send_to_peer(const SignalContext& context, const Peer& peer,
 
 void SignalRouter::send_to_participant(const SignalContext& context, OwnerIndex owner,
                                        const Signal& signal, bool may_be_relayed) {
-  const auto& [side, participant, direct_peer] =
-      context.snapshot.table->get_addresses().get_owners()[owner];
-  SignalEnvelope envelope{
-      .side = side,
-      .participant = participant->id,
-      .flow_hash = hash_lane(make_empty_packet(signal.source, signal.destination), signal.lane),
-      .attempt = signal.attempt,
-      .may_be_relayed = may_be_relayed};
+  const AddressTable& addresses = context.snapshot.table->get_addresses();
+  const auto& [side, participant, direct_peer] = addresses.get_owners()[owner];
+  const Bytes packet = make_empty_packet(signal.source, signal.destination);
+  SignalEnvelope envelope{.side = side,
+                          .participant = participant->id,
+                          .flow_hash = hash_lane(packet, signal.lane),
+                          .attempt = signal.attempt,
+                          .may_be_relayed = may_be_relayed,
+                          .lane = signal.lane};
+  if (get_traits(signal.kind).follows_packets)
+    envelope.direct_peer = find_direct_peer(addresses, packet, owner);
   if (signal.destination_router != 0 && participant->kind == ParticipantKind::kMember) {
     const auto router = std::ranges::find(
         participant->routers, signal.destination_router, [](const Router& candidate) {

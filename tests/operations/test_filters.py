@@ -136,3 +136,37 @@ def test_a_filter_and_a_trace_on_dpdk(lab):
         wait_for_trace(lab, attacker, *addresses, ("dropped", "filtered", 1),
                        "--source-port", DNS_PORT)
     assert not recorder.has_delivered(flood)
+
+
+@pytest.mark.long
+def test_a_filter_follows_the_ownership_across_top_level_alliances(lab):
+    lab.up("--shape", "3x1x1", "--borders", 2)
+    owner, other, attacker = lab.list_nodes("member")
+    network = ipaddress.ip_network(owner.prefixes[0])
+    kept, nested, shared, _ = network.subnets(2)
+    lab.run("share", shared, "--with", other)
+    run_filter(lab, other, "add", "--destination", shared, "--for", 600, expected_status=1)
+    run_filter(lab, owner, "add", "--destination", network, "--for", 600)
+    flows = {prefix: create_dns_flow(attacker, prefix[1]) for prefix in (kept, nested, shared)}
+
+    with Recorder([owner, other]) as recorder, Sender(list(flows.values()), 300) as sender:
+        def assert_no_loss(flow):
+            """Requires that the sender's router held a rule for `flow` until the last command."""
+            first_sequence = sender.log.sequence_count
+            wait_until(lambda: recorder.has_delivered(flow, first_sequence + 400), "4 s of packets")
+            delivered = {sequence for delivery in recorder.deliveries[flow.template]
+                         for sequence in range(delivery.start_sequence, delivery.end_sequence)}
+            assert delivered >= set(range(first_sequence, first_sequence + 300))
+
+        wait_for_drops(attacker)
+        member = lab.join("nested", other.alliance, nested)
+        recorder.add_member(member)
+        lab.wait_until_ready(member)
+        assert_no_loss(flows[nested])
+        assert not recorder.has_delivered(flows[kept]) and not recorder.has_delivered(flows[shared])
+
+        lab.run("unshare", shared, "--with", other)
+        lab.run("transfer", network, "--to", other)
+        assert_no_loss(flows[kept])
+        run_filter(lab, owner, "add", "--destination", network, "--for", 600, expected_status=1)
+        assert list_filters(lab, attacker)["peer_rule_count"] == 0

@@ -1,38 +1,19 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
-#include "filter/filter_agent.h"
-#include "simulation/paths/signal_network.h"
+#include "simulation/paths/signal_agents.h"
 #include "simulation/paths/test_seed.h"
-#include "trace/trace_agent.h"
 #include "unit/forward/state_fixture.h"
 
 namespace zanmere::simulation {
 namespace {
 
-struct Agents {
-  Agents(PathRouter& router, SignalRouter& signals)
-      : filter(signals, router.workers.size(),
-               [&router](auto table) { router.snapshot.filters = std::move(table); }),
-        trace(signals, router.inputs.signing_key) {
-    trace.set_contact(fmt::format("{}.{}", router.stage, router.index));
-  }
-
-  FilterAgent filter;
-  TraceAgent trace;
-};
-
 class TraceTest : public testing::Test {
  protected:
   TracePath run_trace(std::uint16_t source_port = 0, const char* source = "10.1.0.1") {
-    TraceAgent& agent = network_.get_handlers<Agents>(sender_).trace;
-    const std::uint64_t number = agent.start_trace(
-        network_.make_context(sender_),
+    return network_.get_handlers<SignalAgents>(sender_).run_trace(
+        network_, sender_,
         {{parse_address(source), source_port}, {parse_address("10.2.0.1")}, IPPROTO_UDP});
-    while (true) {
-      network_.scheduler.run_for(10ms);
-      if (std::optional path = agent.take_path(number)) return *path;
-    }
   }
   /// Returns each hop's stage, and the last hop's verdict.
   static std::string describe_path(const TracePath& path) {
@@ -45,7 +26,7 @@ class TraceTest : public testing::Test {
       take_random_seed(),
       {.router_counts = {1, 3, 3, 3, 3, 2}, .max_worker_count = 3, .other_member_count = 1},
       [](SignalNetwork&, PathRouter& router, SignalRouter& signals) {
-        return std::make_shared<Agents>(router, signals);
+        return std::make_shared<SignalAgents>(router, signals);
       }};
   PathRouter& sender_ = network_.get_router(0, 0);
 };
@@ -137,7 +118,7 @@ TEST_F(TraceTest, ShowsWhereAFilterDrops) {
     state.participants[1].prefixes = PrefixList(std::vector{parse_prefix("10.2.0.1/32")});
   });
   PathRouter& victim = network_.get_router(5, 0);
-  network_.get_handlers<Agents>(victim).filter.get_member_filters().add_filter(
+  network_.get_handlers<SignalAgents>(victim).filter.get_member_filters().add_filter(
       network_.make_context(victim), parse_prefix("10.2.0.1/32"), {.source_port = 53}, 1h);
   EXPECT_EQ(describe_path(run_trace(53)), "012345 filtered");
   for (int count = 0; count < 1000; ++count) {
