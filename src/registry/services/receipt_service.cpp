@@ -40,6 +40,10 @@ std::optional<Receipt> make_receipt(const ReplicaContext& context, const PublicK
 void serve_receipt_session(const ReplicaContext& context, ConnectionId connection,
                            const PublicKey& client_key, ReceiptSession& session) {
   if (!session.request || !context.certifier.is_verified()) return;
+  const SignedStatePointer& certified = context.certifier.get_state();
+  const std::pair position(context.consensus.get_status().commit_index,
+                           certified ? certified->state.version : Version{});
+  if (std::exchange(session.evaluated_position, position) == position) return;
   const std::optional<Receipt> receipt = make_receipt(context, client_key, session);
   if (!receipt || std::exchange(session.sent_status, receipt->status) == receipt->status) return;
   context.send_message(connection, *receipt);

@@ -16,6 +16,9 @@ struct ReceiptSession {
   /// What the audit log has, once the request is saved.
   std::optional<RequestOutcome> outcome;
   std::optional<ChangeStatus> sent_status;
+  /// The applied log index and the certified state at the last evaluation. Nothing else changes a
+  /// receipt, and a replica with many clients polls far more often than these change.
+  std::pair<std::uint64_t, Version> evaluated_position;
 };
 
 /// Sends a `Receipt` if the outcome of the session's request has changed.
