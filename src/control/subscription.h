@@ -8,9 +8,9 @@
 
 #include "control/attestation_collector.h"
 #include "control/messages.h"
-#include "control/offer_queue.h"
+#include "control/transfer/offer_queue.h"
 #include "control/replica_evidence.h"
-#include "control/state_publisher.h"
+#include "control/transfer/state_publisher.h"
 #include "lease/clock_reference.h"
 #include "lease/renewal_schedule.h"
 
@@ -117,6 +117,14 @@ class Subscription {
   [[nodiscard]] const GrantNotice& get_grant_notice() const { return grant_notice_; }
 
  private:
+  /// A leader that takes longer may have been replaced, and a slower reply is no use as a clock.
+  static constexpr Duration kSlowReplyTime = std::chrono::seconds(1);
+  /// A client that waits for a reply repeats its `Watch` after this time, and then at twice that,
+  /// so that the transport probes the path and the server does not close the connection as idle.
+  static constexpr Duration kKeepAliveInterval = std::chrono::seconds(6);
+  /// The limit of the delay before a new connection, except while the node backs off.
+  static constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
+
   struct Request {
     std::uint64_t nonce;
     BootTime time;

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "control/state_publisher.h"
+#include "control/transfer/state_publisher.h"
 #include "ledger/progress/progress_tracker.h"
 #include "registry/replica/replica_context.h"
 #include "registry/services/witness_service.h"

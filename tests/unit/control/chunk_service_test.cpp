@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/search.h"
-#include "control/state_publisher.h"
+#include "control/transfer/state_publisher.h"
 #include "support/input_error.h"
 #include "unit/ledger/ledger_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "control/offer_queue.h"
+#include "control/transfer/offer_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "control/state_publisher.h"
+#include "control/transfer/state_publisher.h"
 
 #include "alliance/state_encoding.h"
 #include "base/error.h"
