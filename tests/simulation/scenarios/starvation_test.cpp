@@ -114,6 +114,51 @@ TEST_F(StarvationTest, LeasesFromWitnessesTakeFewerMessagesThanThoseFromTheRegis
   }
 }
 
+TEST_F(StarvationTest, LeaderBacksOffItsQueriesForASilentRouter) {
+  std::set<Digest> challenges;
+  network.filter_message = [&](const Host& sender, const Host& /*receiver*/, const Bytes& bytes) {
+    const Message message = decode_message(bytes);
+    const auto* query = std::get_if<PositionQuery>(&message);
+    if (query != nullptr && std::ranges::count(region.replicas, &sender) > 0)
+      challenges.insert(query->challenge);
+    return std::vector<Bytes>{bytes};
+  };
+  borders[0]->set_paused(true);
+  scheduler.run_for(12s);
+  EXPECT_GT(challenges.size(), 0U);
+  EXPECT_LT(challenges.size(), 10U);
+}
+
+TEST_F(StarvationTest, ConcurrentChangesReachRoutersInBatches) {
+  constexpr unsigned kRequestCount = 100;
+  Alliance& root = federation.alliances[0];
+  const Participant& child = root.get_state().participants.back();
+  const std::string child_name = child.name;
+  const Host* border = &federation.get_router(child.routers.back().descriptor.outside);
+  std::size_t update_count = 0;
+  network.filter_message = [&](const Host& sender, const Host& receiver, const Bytes& bytes) {
+    update_count += &receiver == border && std::ranges::count(root.replicas, &sender) > 0 &&
+                    std::holds_alternative<StateUpdate>(decode_message(bytes));
+    return std::vector<Bytes>{bytes};
+  };
+  // The paused router keeps each request waiting for the end of its quarantine.
+  federation.routers.back().set_paused(true);
+  root.administrator.retry_timeout = 60s;
+  for (unsigned index = 0; index < kRequestCount; ++index, scheduler.run_for(40ms)) {
+    const UpdatePrefixes addition{
+        child_name, PrefixAction::kAdd, {parse_prefix(fmt::format("198.18.{}.0/24", index))}};
+    root.administrator.send_request(
+        ChangeRequest{federation.generate_name("request"), {addition}}, [](const Message& reply) {
+          return std::get<ChangeReply>(reply).status == ChangeStatus::kComplete;
+        });
+  }
+  scheduler.run_for(2s);
+  EXPECT_GT(update_count, 0U);
+  EXPECT_LT(update_count, kRequestCount / 3);
+  scheduler.run_for(kLeaseDuration);
+  EXPECT_TRUE(root.administrator.is_idle());
+}
+
 TEST_F(StarvationTest, FederationIsNormal10SecondsAfterAMinuteOfStarvation) {
   scheduler.run_for(6s);
   const double normal_load = total_cpu_time / 6.0s;
