@@ -65,8 +65,39 @@ The test uses 5. **The last row is open:** a control plane whose idle load takes
 
 Without the starvation, the same model is stable at 2, so that overload does sustain itself. Two guesses at its cause were wrong. Neither
 helped at 2, 3 or 4: not repeating a request at once after a reply that was too slow for a clock, and backing off although a clock is in doubt.
-An earlier version of the model spent much of its time on the handshakes of connections that servers had closed as idle, so count those first.
+
+A count of the messages by type found three loads. Of 21 ms of CPU time per second, queued keep-alives took 7 for the first 8 s, and handshakes 2. The leader's
+position queries took up to 9 from the tenth second on. It drops a silent witness, that revision does not settle, and so it asked every silent router through every border four times a second.
+It now asks each about as often as it answers, and at least every 4 s. **That did not make the model recover at 2.** The model also omits the signatures of those answers. With them, its test fails at 5.
 
 Without the shared rounds, both tests fail. Without the backoff of the lease requests, only that of the message count does.
 
 The first model let a busy host run its timers. Servers then closed connections as idle whose messages were still queued, which a real event loop does not do.
+It still gives a connection one message per turn, where the transport gives replicas all of theirs.
+
+## Real processes: the probes of the packet path
+
+The simulation has no packet path, and missed the largest load. In the first run of `bench.scale.fallback recovery`, the idle routers' workers took 60% of the CPU. After one late
+answer, a router probed all 52 peers every 600 ms, and then went on probing those that had failed or were unready. That grows with the square of a region's size.
+
+A member router now turns to the other members only when all of its borders have failed, and only while it is otherwise ready. It makes two such searches at once, and then one in 30 s. Its other probes of idle members
+are limited to one per second, and a border's to four. In `ReadinessTest`, where every datagram takes 0.2 to 3 s, a member sends 24 datagrams per second, and 89 without the limit.
+
+All nodes of one lab share a core, and get about a tenth of their idle CPU time for 60 s. Each cell is one run, with the seconds until half, 90% and all of the routers had the registry's lease again.
+
+| Routers | The core, over their idle load | Release 0.4.0 | Without the limit on probes | With it |
+|---|---|---|---|---|
+| 321 | 6 to 7.5 | | 3.5, 6.9, 8.7 | 3.8, 8.2, 9.6 and 2.4, 6.0, 7.3 |
+| 480 | 5.9 | | | 3.9, 8.9, **11.4** |
+| 639 | 4 | 127 not in 40 s | 180 and 157 not in 40 s | 9.0, 21, **28** and 10, 22, **29** |
+| 639 | 3.5 | | | **37 not in 40 s** |
+| 851 | 2.8 | | | **117 not in 40 s** |
+
+**The goal of 10 s holds only with six times the idle load.** A router on a host of its own has thousands of times that. In the last row, the workers still took 48% of the CPU. The next steps are:
+
+1. An idle member still exchanges 11 datagrams per second with its late borders. It probes a failed border on every path (`may_have_waiting_packets`) although no packet waits, and answers each poll
+   with a check of all paths.
+2. Servers close a client as idle after 15 s, and a client that backs off asks every 12 s. A delay of 3 s thus costs a handshake.
+3. A client that waits for a minute queues five keep-alives at each server.
+
+Do not run that benchmark on a shared machine. Thousands of runnable processes on one core stalled the disk for all others, twice.

@@ -32,13 +32,52 @@ renewal. The levels did add up in `lab join`, whose `prefix add` at each level w
 For addresses that are new to the federation, the lower steps now wait only until they are saved. The root's quarantine still keeps them out of every grant.
 `prefix add` itself keeps waiting for the settlement, because a member whose router already runs would lose packets at a border with an old state.
 
+That took the second lease out of the command, but not out of the join. The new router was ready after 18.5 s in the first case, because it started only after
+the quarantine and then waited 3 s. In the second case it was ready after 24.3 s, because its first seed waited for the paused border.
+
+## All levels wait at the same time
+
+| Option | Assessment |
+|---|---|
+| `lab join` adds the member without prefixes first | It helps only the lab, and a refused join leaves a member behind. |
+| Make quarantined addresses `assignable` | A child would miss a withdrawal that is followed by an addition, and would take the addresses for another alliance's. |
+| A grant lists them as `pending` | **Built**, from version 5. |
+
+A child accepts a prefix in its pending addresses, and its participant has them as pending too, as in a local quarantine. Ownership and rights to send derive only from
+`ranges`, so nothing is used before the root's quarantine ends. Only addresses without a previous owner are offered, and only while they are enforced. Others may still be in use,
+or need the child's choice of a stage. Three rules had to follow:
+
+- A withdrawal above asks for pending members too, and reserves pending addresses.
+- An alliance that detaches meanwhile starts a quarantine of its own.
+- The grant that ends the quarantine of a waiting participant skips the `GrantPacer`.
+
+`bench.scale.joins` times the first delivered packet. It pauses a distant member router, and a border at each level above the new member. Each cell is one run.
+
+| Pauses | 12 members, busy machine | 3,000 members, 20 CPUs | The commands exit |
+|---|---|---|---|
+| At once | 15.2 s | 15.4 s | 15.1 s, 15.4 s |
+| 5 s apart | 13.2 s | 15.0 s | 25.2 s, 24.8 s |
+
+`DelegationTest.NewBlockIsAssignableOnlyOnceSettledInEveryAlliance` expected the refusal. It now expects that nobody owns the block until then, and
+`PendingGrantBeforeActivationTest` keeps the refusal for version 4.
+
+## 1,000 joins at once
+
+Each published state costs about 1 ms at every router of the alliance, and a join makes about four in its region. A leader with several requests in progress
+therefore publishes at most once per 25 ms for each further request, up to 400 ms. One client's consecutive commands never wait, which is why a token bucket was rejected
+[before](grant-batches.md). A confirmed revision is published at once, because confirmations and first grants rely on that.
+
+| Other changes | Reason |
+|---|---|
+| An administrator may have 2,048 connections, and not 512 | All 1,000 commands at the root use one key. The 513th reset the oldest, which then repeated its handshake. |
+| A follower evaluates a receipt only when its ledger has changed | Formatting the cause of each wait at each poll took 14 to 25% of the followers' time. |
+
+**The gain of each change alone is not measured.** The runs on one machine were void: one driver process could not start the commands fast enough, and two runs overlapped.
+[On separate hosts](separate-hosts.md), the root's replicas are the bottleneck. They need about 5 ms per join, of which the TLS handshake takes a quarter to a third, and applying and digesting the revision about as much.
+
 ## What remains
 
-- An administrator's `prefix add` at a middle level can still wait a second lease, for a router that pauses during the root's wait.
-- The new router reported ready after 18.5 s in the first case, which misses the goal of 18 s. It starts only after the join, and then waits 3 s. Starting it during the
-  quarantine would hide those 3 s.
-- In the second case it reported ready only after 24.3 s, so the second lease has left the command, but not the join. That is when the paused border's lease ends, so the
-  router probably waits for its first seed to settle in the region. Whether its packets pass before that was not measured. Both figures are from one run.
-- Joins are not batched into one request per level. In a stream, `GrantPacer` can delay a grant by 3 s at each level, once for the protection and once for the
-  end of the quarantine. That is the likely cause of the 17 s for 1,000 simultaneous joins. Measure first whether a grant that adds to the child's own
-  ranges can skip the pacer, as a withdrawal does.
+- A command at a lower level still exits only after a second lease if a router pauses during the root's wait. Its member's traffic does not wait for that.
+- The `GrantPacer` can delay the first grant by 3 s at each level. A stream of new blocks, together with a router that pauses just before its grant, could thus exceed 20 s. That was not run.
+- The root digests every revision, also those that it never publishes, and each revision visits all quarantines and unfinished requests.
+- A waiting command asks both followers every 400 ms whether they lead.

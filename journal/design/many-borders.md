@@ -68,5 +68,5 @@ On 12 CPUs of their own, the old rule gave 1.10 to 1.17 up to 50,000 packets/s, 
 
 ## Not measured
 
-Borders on hosts of their own, and several workers at a high rate. `NextHopSelector::update_candidates` is quadratic in the borders, and each change
+[48 borders on hosts of their own](separate-hosts.md#12-and-48-borders) carry 3.6 times what 12 do. Not measured are several workers at a high rate. `NextHopSelector::update_candidates` is quadratic in the borders, and each change
 of a rating hashes 65,536 pairs of bucket and border. Both run on a worker, so profile them first.

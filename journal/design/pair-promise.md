@@ -69,4 +69,21 @@ leader's unapplied barrier entry had already prevented the promise. The first ra
 gates opened on a promise in 60 schedules, so it now pauses its faults while a pair forms, and asserts that count.
 
 In the simulation, a pair has a leader again about 5 s after a restart: 2 s in the gate, and up to two election timeouts of the holder.
-No independent tester has tried the design yet.
+
+## An independent review
+
+An independent tester (a model) compared the code with the Spin model, and found no way to lose a saved change. The model restarts only one replica, so the review
+followed these cases in the code:
+
+| Case | Why it is safe |
+|---|---|
+| The holder restarts | It forgets the promise, so its partner needs both reports again. |
+| The third replica reaches the holder after its report | The restarted replica still ignores the third, and has acknowledged nothing that those two commit. |
+| A leader that ignores the third still sends it entries | Its answers do not count, and the holder knows that term. |
+| The ignored replica's reads are still answered | An answer needs equal terms, and the gate's term exceeds every vote that was lost. |
+| A replica with an old disk becomes a holder | It supports no candidate behind its own required position, and its own promise names that position. |
+| A replica of 0.4.0 replaces the one that has promised | The holder ignores its consensus messages, so its gate stays closed. |
+| The partners lose their disks one after the other, before the first has caught up | Both copies are gone. The second needs the full gate, but that opens on the third replica's old log. No design keeps that change. |
+
+`LosesNothingUnderFaultsAtEachMessageOfAPair` is the review's random test. It ends a step when a promise, a release or a holder's report is sent, changes the links,
+restarts the promising replica with an intact, old or empty disk, and delivers some of those messages after later faults. 600 schedules of 400 steps lost nothing. No rule was removed to check its sensitivity.

@@ -90,16 +90,14 @@ The columns alone divide the bytes by 4.1, and the chunks by 3.1. Segments of 53
 **The priority of borders is not measured here.** It applies only at a server whose own 2 MiB are in flight, and this lab's limit is shared by all
 servers. Only `ChunkServiceTest` shows it.
 
-## Questions for separate hosts
+## On separate hosts
 
-`lab create --hosts` makes such a lab, and each host's `zanmere_control_bytes_total` and node logs give the table above.
+[10,000 and 30,000 members start](separate-hosts.md#cold-start) in 17 to 27 s, and wait for their hosts' CPUs. Borders do not always finish first there. These questions remain:
 
-1. Do 10,000 members with 1.3 million prefixes start within twice the limit, and what stops 30,000? One machine has neither the memory nor separate links.
-2. Does the limit of 2 MiB keep a leader's heartbeats on time when its own link is the bottleneck? Does it slow a root whose clients are 150 ms away?
-3. Do borders finish first there?
-4. Under cold-start load, every transfer exceeds 1 s and uses all servers. Does that cost more encodings on the borders than it saves at the leader?
-5. A child's replica does not store its parent's state, and fetches it after each start. That was 18% of the bytes above. Is storing it worth a format?
-6. Does the [fallback](fallback.md) end an overload whose cause is a network that drops packets, and not only late processes?
+1. Does the limit of 2 MiB keep a leader's heartbeats on time when its own link is the bottleneck?
+2. Under cold-start load, every transfer exceeds 1 s and uses all servers. Does that cost more encodings on the borders than it saves at the leader?
+3. A child's replica does not store its parent's state, and fetches it after each start. That was 18% of the bytes above. Is storing it worth a format?
+4. Does the [fallback](fallback.md) end an overload whose cause is a network that drops packets, and not only late processes?
 
 ## Limits
 

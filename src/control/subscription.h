@@ -8,8 +8,8 @@
 
 #include "control/attestation_collector.h"
 #include "control/messages.h"
-#include "control/transfer/offer_queue.h"
 #include "control/replica_evidence.h"
+#include "control/transfer/offer_queue.h"
 #include "control/transfer/state_publisher.h"
 #include "lease/clock_reference.h"
 #include "lease/renewal_schedule.h"
