@@ -64,8 +64,8 @@ The joins run under 20,000 genuine and as many spoofed packets per second, of wh
 | 30,000 | Yes | 6.0, 7.4, 9.2 | 7.8, 9.5, 12.0 | 10.8, 11.8, 12.9 |
 
 The goal of 20 s holds only with the priority. **Without it, these runs are slower than the one of 0.4.0,** which had 541,000 prefixes and other hosts, so a regression is not excluded.
-The root saves 45 to 110 joins per second, while the hosts are a third idle. [What delays a join](join-delays.md#1000-joins-at-once) has its profile. The two last runs of 10,000 members also had the preview that
-makes a command repeatable, which the others lacked. Its cost was not isolated.
+The root saves 45 to 110 joins per second, while the hosts are a third idle. [What delays a join](join-delays.md#1000-joins-at-once) has its profile. The two last runs of 10,000 members also had the read that
+makes a command repeatable, which the others lacked. It opens connections of its own, and so doubles the handshakes. Its cost was not isolated, and sharing those connections is the first thing to try.
 
 **The next limit** is thus the one thread of the root's replicas, and not the number of members. A root administrator avoids it by adding many prefixes in one command.
 
