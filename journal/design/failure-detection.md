@@ -9,7 +9,8 @@ The wait also lost packets. Every packet of those 65 ms is resent, and a member'
 long. Its input ring holds 16 ms. At 2 Mpps in a `1x2x1` lab on memif, four faults lost 28,000 to 474,000 packets, all before the first router.
 
 **Wrong guess.** The long tests' loss of 59% and 72% "when a border is killed" was not the failure's. They offer more than the members' routers carry. At
-3 Mpps on memif, the same lab lost 34% without any fault, and 41% with one.
+3 Mpps on memif, the same lab lost 34% without any fault, and 41% with one. At 2 Mpps on vhost-user and shared CPUs, it lost 58% without a fault,
+with the rate controller and 2.9 million resends.
 
 ## Options
 
@@ -72,6 +73,7 @@ In the simulation, the faults of capped, slow and lossy borders failed in 10 of 
 - **The rewind** sends the last 70 ms or more again, oldest first and at four times their rate, although nearly all have arrived. At 80% load and a round trip of 16 ms, its queue
   adds up to 23 ms, and `DeadBorderTest` then misses its limit by 1 ms with 3 of 10 other seeds. It also still starts 40 to 100 ms after the failure, so a packet that a border has
   acknowledged and then lost with its power waits that long. A slow rewind that starts at once with the newest packets should help both.
+  Twice the rate passed 20 of 20 seeds, against 16. It is not adopted, because it delays the packets of a power loss further, and no other test has run with it.
 - A busy channel whose alternatives have no traffic probes after 24 ms instead of 8, because no other acknowledgement makes the worker look at it.
 
 ## What failed

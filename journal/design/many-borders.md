@@ -66,7 +66,20 @@ Each range covers both alliances, twice at 10,000 packets/s and once at 200,000.
 
 On 12 CPUs of their own, the old rule gave 1.10 to 1.17 up to 50,000 packets/s, and up to 1.82 at 500,000.
 
+## Several workers
+
+One host with 8 CPUs cannot run 128 borders with four workers each. They have 131,000 channels, and each channel starts with probes and an MTU search.
+
+| Packets/s, in this order | Datagrams in 6 s | Lost | Busiest against the mean |
+|---|---|---|---|
+| 10,000, from the start | 2.9 million, with the lab's start | **65%** | 2.8, 2.9 |
+| 10,000 again | 560,000 | 0, at a median delay of 69 ms | 1.11, 1.24 |
+| 300,000 requested | 1.3 million | **65%** | 1.12, 1.20 |
+
+A run beside other work lost 41% to 57%. A border on a host of its own has only 1,024 of those channels, but that case is unmeasured. Sharing the MTU of a peer among
+its channels would remove most of the start's datagrams, if they are the searches; they were not counted by type.
+
 ## Not measured
 
-[48 borders on hosts of their own](separate-hosts.md#12-and-48-borders) carry 3.6 times what 12 do. Not measured are several workers at a high rate. `NextHopSelector::update_candidates` is quadratic in the borders, and each change
+[48 borders on hosts of their own](separate-hosts.md#12-and-48-borders) carry 3.6 times what 12 do. Not measured are several workers there, at a high rate. `NextHopSelector::update_candidates` is quadratic in the borders, and each change
 of a rating hashes 65,536 pairs of bucket and border. Both run on a worker, so profile them first.
