@@ -252,6 +252,9 @@ void DataPlane::set_route_survey(const RouteSurvey& survey,
   if (has_siblings() && !inputs_.is_border) {
     routes.destination_sampler = &destination_tracker_.get_sampler();
     routes.unrouted_addresses = destination_tracker_.get_unrouted_addresses();
+    // Behind a DPDK router, a discarded probe looks like a routed one.
+    if (kernel_table_ && routes.is_any_missing())
+      routes.routed_addresses = destination_tracker_.get_routed_addresses();
   }
   if (routes == get_snapshot().inside_routes) return;
   ForwardingSnapshot snapshot = get_snapshot();

@@ -49,23 +49,24 @@ void DestinationTracker::record_routes(const DestinationRoutes& routes) {
       has_changed |= std::exchange(entry->second.is_routed, is_routed) != is_routed;
   }
   if (!has_changed) return;
-  RangeSet addresses = compute_unrouted_addresses();
-  if (addresses.empty()) {
-    unrouted_addresses_.reset();
-  } else if (!unrouted_addresses_ || addresses != *unrouted_addresses_) {
-    unrouted_addresses_ = std::make_shared<const RangeSet>(std::move(addresses));
-  }
+  update_addresses(/*is_routed=*/false, unrouted_addresses_);
+  update_addresses(/*is_routed=*/true, routed_addresses_);
 }
 
 // No result is extended to other addresses, because a delegated packet is lost if the sibling
 // fails.
-RangeSet DestinationTracker::compute_unrouted_addresses() const {
+void DestinationTracker::update_addresses(bool is_routed,
+                                          std::shared_ptr<const RangeSet>& addresses) const {
   std::vector<Prefix> prefixes;
   for (const auto& [address, destination] : destinations_) {
-    if (destination.is_routed == false)
+    if (destination.is_routed == is_routed)
       prefixes.push_back(make_prefix(address, get_bit_count(address.family)));
   }
-  return RangeSet(prefixes);
+  if (RangeSet current(prefixes); current.empty()) {
+    addresses.reset();
+  } else if (!addresses || current != *addresses) {
+    addresses = std::make_shared<const RangeSet>(std::move(current));
+  }
 }
 
 }  // namespace zanmere

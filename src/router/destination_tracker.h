@@ -26,6 +26,10 @@ class DestinationTracker {
   [[nodiscard]] const std::shared_ptr<const RangeSet>& get_unrouted_addresses() const {
     return unrouted_addresses_;
   }
+  /// The same for the addresses whose last survey has found a route.
+  [[nodiscard]] const std::shared_ptr<const RangeSet>& get_routed_addresses() const {
+    return routed_addresses_;
+  }
 
  private:
   struct Destination {
@@ -35,13 +39,14 @@ class DestinationTracker {
     BootTime selection_time;
   };
 
-  [[nodiscard]] RangeSet compute_unrouted_addresses() const;
+  void update_addresses(bool is_routed, std::shared_ptr<const RangeSet>& addresses) const;
 
   AddressSampler sampler_;
   std::map<Address, Destination> destinations_;
   std::vector<Address> selection_;
   BootTime next_selection_time_;
   std::shared_ptr<const RangeSet> unrouted_addresses_;
+  std::shared_ptr<const RangeSet> routed_addresses_;
 };
 
 }  // namespace zanmere

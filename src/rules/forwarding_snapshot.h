@@ -23,6 +23,9 @@ struct InsideRoutes {
   std::shared_ptr<const RangeSet> unrouted_addresses;
   /// Takes the destinations of some tagged packets. Null if nothing surveys their routes.
   AddressSampler* destination_sampler = nullptr;
+  /// They have a route, although `is_missing` may cover them. This router delivers their packets if
+  /// a sibling has delegated them. Null if there are none, or if the survey cannot tell.
+  std::shared_ptr<const RangeSet> routed_addresses;
 
   [[nodiscard]] bool is_any_missing() const noexcept { return is_missing[0] || is_missing[1]; }
   bool operator==(const InsideRoutes&) const = default;

@@ -116,7 +116,9 @@ def test_third_router_delivers_what_both_siblings_cannot_route(testbed):
         wait_for_deliveries(alpha.host, beta.host, version=6)
 
 
-@mark_known_issue("the working router delegates the packets too", PacketLossError)
+@pytest.mark.parametrize("gateway_class", [TunGateway, pytest.param(DpdkGateway, marks=[
+    pytest.mark.long,
+    mark_known_issue("the working router delegates the packets too", PacketLossError)])])
 def test_sparse_router_delivers_what_both_siblings_cannot_route(testbed):
     alpha = testbed.add_site("alpha", testbed.west)
     beta = testbed.add_site("beta", testbed.east, testbed.east, testbed.east)

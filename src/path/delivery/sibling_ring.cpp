@@ -9,9 +9,8 @@ namespace {
 
 constexpr std::chrono::seconds kMaxStallDuration{2};
 
-bool is_unrouted(const InsideRoutes& routes, ByteView packet) {
-  return routes.unrouted_addresses &&
-         routes.unrouted_addresses->contains(parse_packet_fields(packet).destination.address);
+bool has_destination(const std::shared_ptr<const RangeSet>& addresses, ByteView packet) {
+  return addresses && addresses->contains(parse_packet_fields(packet).destination.address);
 }
 
 }  // namespace
@@ -53,7 +52,8 @@ bool SiblingRing::accept_exceptional_packet(const BatchContext& context,
   if (!record_packet(context, packet)) return false;
 
   // Peers fall back to an unready router, so one that cannot deliver still receives packets.
-  const bool can_deliver = context.can_deliver && check_inside_route(context, packet.bytes);
+  const bool can_deliver =
+      context.can_deliver && check_inside_route(context, packet.bytes, is_delegated);
   const bool is_passed =
       (is_in_ring && try_pass_packet(context, siblings.subspan(position), packet)) ||
       (!can_deliver && try_delegate_packet(context, packet, sending_sibling));
@@ -61,7 +61,8 @@ bool SiblingRing::accept_exceptional_packet(const BatchContext& context,
   return !is_passed;
 }
 
-bool SiblingRing::check_inside_route(const BatchContext& context, ByteView packet) {
+bool SiblingRing::check_inside_route(const BatchContext& context, ByteView packet,
+                                     bool is_delegated) {
   // Consecutive packets are sampled, because the first of each burst may always be of one flow.
   constexpr std::size_t kSampleCountPerInterval = 16;
   constexpr std::chrono::milliseconds kSampleInterval{10};
@@ -71,7 +72,11 @@ bool SiblingRing::check_inside_route(const BatchContext& context, ByteView packe
     if (++sample_count_ % kSampleCountPerInterval == 0)
       next_sample_time_ = context.now.boot + kSampleInterval;
   }
-  return !routes.is_missing[get_ipv6_bit(packet)] && !is_unrouted(routes, packet);
+  // The survey of one destination can be older than a loss of all routes. It therefore overrides
+  // `is_missing` only for a packet that a sibling could not deliver either.
+  if (is_delegated && has_destination(routes.routed_addresses, packet)) return true;
+  return !routes.is_missing[get_ipv6_bit(packet)] &&
+         !has_destination(routes.unrouted_addresses, packet);
 }
 
 bool SiblingRing::try_pass_packet(const BatchContext& context, std::span<Neighbor* const> siblings,
@@ -91,7 +96,8 @@ bool SiblingRing::try_delegate_packet(const BatchContext& context, StampedPacket
   // The first router may have taken unused addresses for lost routes. It therefore gets the packet
   // back from a router that is known to lack the route.
   const std::size_t max_relay_count =
-      siblings.size() + (is_unrouted(context.inside_routes, packet.bytes) ? 1 : 0);
+      siblings.size() +
+      (has_destination(context.inside_routes.unrouted_addresses, packet.bytes) ? 1 : 0);
   if (relay_count >= std::min<std::size_t>(max_relay_count, Stamp::kMaxRelayCount)) return false;
   packet.stamp.set_relay_count(relay_count + 1);
   packet.stamp.bits = (packet.stamp.bits | Stamp::kResent) & ~Stamp::kDiverted;

@@ -62,7 +62,7 @@ class SiblingRing {
            context.now.boot >= next_sample_time_;
   }
   /// Returns whether the destination of `packet` has a route to the inside, and samples it if due.
-  bool check_inside_route(const BatchContext& context, ByteView packet);
+  bool check_inside_route(const BatchContext& context, ByteView packet, bool is_delegated);
   void count_discarded_packet(const BatchContext& context, const StampedPacket& packet,
                               StampStatus status);
   bool accept_exceptional_packet(const BatchContext& context, const StampedPacket& packet,

@@ -31,6 +31,15 @@ TEST_F(DestinationTrackerTest, OnlySurveyedAddressesAreUnrouted) {
   EXPECT_EQ(describe_unrouted_addresses(), "10.0.0.1/32");
 }
 
+TEST_F(DestinationTrackerTest, AddressIsRoutedUntilASurveyMissesItsRoute) {
+  run_survey({parse_address("10.0.0.1"), parse_address("10.0.0.70")}, "10.0.0.0/26");
+  ASSERT_NE(tracker.get_routed_addresses(), nullptr);
+  EXPECT_EQ(describe_ranges(*tracker.get_routed_addresses()), "10.0.0.70/32");
+
+  run_survey({parse_address("10.0.0.70")}, "10.0.0.0/24");
+  EXPECT_EQ(tracker.get_routed_addresses(), nullptr);
+}
+
 TEST_F(DestinationTrackerTest, RestoredRouteIsFoundWithoutTraffic) {
   run_survey({parse_address("2001:db8::1")}, "2001:db8::/32");
   EXPECT_EQ(describe_unrouted_addresses(), "2001:db8::1/128");
