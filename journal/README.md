@@ -112,7 +112,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 
 ## Unfinished work
 
-Each file in [unfinished](unfinished) has the state and the next steps of one area. The patch beside it applies with `git apply -3`.
+Each file in [unfinished](unfinished) has the state and the next steps of one area. A patch beside it applies with `git apply -3`.
 
 ## Bugs
 

@@ -74,11 +74,43 @@ of 7 interleaved ratios to plain forwarding, on a busy virtual machine.
 | Flood | 0.27 | 1.33 |
 
 The column for 0.4.0 is from an earlier run with the same method. A second run, with 5 rounds and one generator, gave 0.54 in both directions and 1.27 for the flood.
-It also had members' traffic, per busy CPU of the sender and the receiver: 0.36 and 0.34 with 64 bytes, 0.30 and 0.32 with IMIX, and 0.40 and 0.32 for one TCP stream. The goals
-of 0.8, 2 and 0.5 are not reached, and nothing has been profiled yet.
+It also had members' traffic, per busy CPU of the sender and the receiver: 0.36 and 0.34 with 64 bytes, 0.30 and 0.32 with IMIX, and 0.40 and 0.32 for one TCP stream.
 
-The differential test and the other unit tests of the programs pass on Linux 6.1.0-61 under QEMU. So do five
-tests with real links, which use `clsact` there: both of `--undo`, the repair of deleted programs, a link without Ethernet, and the host's own tc filters.
+### Where the time goes
+
+Shares of the CPU's samples in `perf`, after the changes below, on a busy machine:
+
+| Part | From non-members | Flood | Members: sender | Members: receiver |
+|---|---|---|---|---|
+| Address lookups | 14% | 26% | 11% | under 1% |
+| Other parts of the programs | 5% | 11% | 4% | 5% |
+| The two nftables hooks | 7% | 1% | 4% | 5% |
+| TUN reads; the second pass through the backlog | | | about 18% | about 10% |
+
+Before the changes, about 60% of the lookup's samples were at three dependent cache misses: two lines of a page's keys, and the leaf. I had expected the double parsing to matter most, and it was about 5%.
+
+The keys now lie apart from the leaves, and their lines load together. The programs read Ethernet frames directly, address the host's state without a lookup, skip the egress's parse of inbound
+packets, and look up no host address for a plain flood. These changes were measured only together, in 5 interleaved rounds on a busy machine. The last column is from 9 rounds on another machine, with Linux 6.18.
+
+| Ratio to plain forwarding | Before | After | After, other machine (range) |
+|---|---|---|---|
+| From non-members | 0.64 | 0.65 | 0.61 (0.42 to 0.63) |
+| To non-members | 0.54 | 0.59 | 0.58 (0.35 to 0.80) |
+| Flood | 1.18 | 1.46 | 1.27 (0.86 to 1.43) |
+| Members, IMIX: sender; receiver | 0.40; 0.40 | 0.37; 0.36 | 0.27; 0.25 (0.19 to 0.43) |
+| Members, 64 bytes | | | 0.32; 0.31 (0.26 to 0.41) |
+
+Only the flood's gain exceeds the noise. The goals of 0.8, 2 and 0.5 are not reached, and IMIX between members missed 0.3 on the second machine.
+
+- A table of 2 bits per /24 would leave one miss for IPv4. I estimate 0.7 for non-members. The second filter and the remaining miss then stand in the way of 0.8.
+- Receiving and freeing a frame is over half of the flood's time, so only XDP can reach 2.
+- A BPF ring buffer was not built. It could save at most the sender's 18%, and nothing at the receiver, which is as slow. There each packet costs a `write` and a whole pass through the stack.
+- `bench.tun_rate` gave 0.17 Mpps between members, and 0.29 for release 0.2.0 on another machine. No alternating run has shown whether that is the machine or the release.
+
+### Debian's kernel
+
+Linux 6.1 refused the first version of these changes twice: it lost the bounds of an unmasked search index, and needs a subtraction to see that a size is positive.
+`make test` cannot show that. Run `tests/installation/run-programs.sh` after each change of the programs.
 
 ## Review
 
