@@ -29,8 +29,8 @@ A sender alone cannot tell a flood from other senders. When the queue overflows,
 If all the traffic does that, the queue drains. If not, the sender competes with all its packets, and tries again. The tries are
 aligned on the peer's clock, which all its senders share.
 
-Native TCP causes little loss, so it needs another test. A sender competes once its deliveries and the receiver's total arrivals have both
-fallen by an eighth. If other members take the capacity, that total holds. A peer whose worker is over 75% busy is exempt, because its queue is its own.
+Native TCP causes little loss, so it needs another test. A sender competes once its deliveries have fallen by an eighth, and the receiver's total
+arrivals by a fifth. If other members take the capacity, that total holds. A peer whose worker is over 75% busy is exempt, because its queue is its own.
 
 On a host that lacks CPU time, the queue of a stall ends by itself, and a limit only makes batches smaller and packets dearer. A worker that has waited
 for a CPU within 4 s therefore adds up to 750 ms to the target, but only while its mean offered rate is below the peer's recent peak of deliveries.

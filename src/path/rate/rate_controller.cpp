@@ -40,6 +40,8 @@ constexpr double kMinStep = 1.0 / 64;
 constexpr double kDrainStep = 1.0 / 8;
 /// A sender competes once it is left with this part of its deliveries, whoever has taken the rest.
 constexpr double kMinCapacityRatio = 1.0 / 8;
+/// A peer counts arrivals when it acknowledges them, so a constant rate seems to vary by a sixth.
+constexpr double kMinArrivalRatio = 0.8;
 /// Smaller steps get this many rounds to end a slight loss.
 constexpr unsigned kMaxLossyRoundCount = 3;
 /// Resends repair random loss, but they multiply the loss of an overload beyond this ratio.
@@ -302,7 +304,7 @@ bool RateController::can_catch_up(const Round& round, BootTime now) noexcept {
 bool RateController::is_displaced(const DelaySample& sample) const noexcept {
   // The peer's arrivals hold if other members take the capacity. They also hold if most of them use
   // other links, so a very low rate counts by itself.
-  const bool have_arrivals_fallen = sample.arrival_rate < (1 - kDrainStep) * peak_arrival_rate_;
+  const bool have_arrivals_fallen = sample.arrival_rate < kMinArrivalRatio * peak_arrival_rate_;
   return capacity_ < (have_arrivals_fallen ? 1 - kDrainStep : kMinCapacityRatio) * peak_capacity_;
 }
 
