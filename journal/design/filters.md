@@ -53,6 +53,10 @@ With 499 sources of 10 packets per second each (`python3 -m bench.scale.signals 
 
 A rule advances by one hop with each packet, so these delays are mostly the sources' packet interval. No lab of 3,000 members has been run.
 
+The cost per packet is not measured yet. Without rules, a worker tests one pointer for each group of 64 frames, and one flag for each poll. Three comparisons on shared CPUs had no
+valid result, because the generator or the sink was the bottleneck. On an idle host, give `bench.compare_builds` these programs, with `--workload=wire-small --role=border`: a
+build without the two hooks in `forwarder.cpp`, the ordinary build, and scripts that add `--filter-rules=1`, `64` and `8192` to it.
+
 ## Limits
 
 - A member can give each of its region's borders other rules. With more than 32 borders, or with 32 members, and with a helper that sends matching packets, it can fill its
