@@ -48,7 +48,8 @@ erase the replay windows and keep the key.
 
 **No hold-down timer.** The plan was to leave a path for 10 s after a timeout or 0.4% loss, doubling to 5 minutes. One stall of a host
 would then move all traffic to transit, and a saturated TCP connection would keep it there. The weight that already moves flows between
-borders does the job: loss halves the flows on the link in each timeout, and they return within 4 s.
+borders does the job: loss halves the flows on the link in each timeout, and they return within 4 s. That is right for loss, and
+[wrong for a full path](#a-full-path).
 
 **A border lowers the revision in its acknowledgement**, so the leader's rule of settlement is unchanged. The later acknowledgement has
 the flag `is_delayed`, because the leader would otherwise take it as the answer to an update that is still in transfer.
@@ -65,3 +66,37 @@ hierarchy and loses none.
 
 It put `outside` on the first upstream's link. That link's failure stopped all member traffic while BGP moved the rest, and no
 exchange route led to that address, even inside a region. It now uses a loopback address of the member's own prefix.
+
+`bird.conf` first got active discard routes. Behind a DPDK router they replaced a lost interior route, and two tests of its detection
+failed. They belong to the router that originates the prefix, which in `bird-multihomed.conf` is the gateway.
+
+## Measurements
+
+In `tests/carrier/test_first_member.py`, with BIRD and 3,200 packets/s of 1,300 bytes, the exchange has 0.04% of the bytes of the three outer
+links before the peering, and 99.89% afterwards. The rest is BGP, BFD, leases and offers.
+
+Each of 18 omissions fails a test: the border's checks of ownership, embedding addresses, the version and its lease; the delay of the
+settlement for a withdrawal, a transfer, a restart and a report through witnesses; the challenge's time, the signature and the identical
+renewal; the deadline when sending, when receiving and in `StreamIndex`; the new key; the overlap; the offered source; the enforced stage.
+
+### A full path
+
+Two labs with one border per region ran alternately on 12 shared CPUs of a busy machine: two members of one region, and two direct peers
+of neighbouring regions. Each run sends one way for 3 s. The DPDK peers got a memif link by hand, because `lab peer` connects them by sockets.
+Cells are delivered Mpps, as region / peers.
+
+| Offered | Leaving the path under a limit (built) | Queueing as in a region (tried) |
+|---|---|---|
+| Sockets, 1 Mpps | 0.83 / 1.00, 0.98 / **0.53**, 0.95 / 1.00 | 1.00 / 1.00 three times |
+| Sockets, 2 Mpps, on 8 CPUs | 1.19 / 0.72, 2.00 / 1.18, 1.87 / 1.43 | 1.06 / 0.58, 1.03 / 0.63, 0.90 / 0.43, 1.07 / 0.76, with a load average near 190 |
+| DPDK, 3 Mpps | 2.05 / 1.88, 2.58 / 1.55, 2.42 / 2.32 | 2.96 / 2.70, 2.55 / 2.51, 2.26 / 2.20 |
+
+The two columns ran minutes apart, and the machine was idler for the first and the last row of the second. Without a limit, the workers' time per
+packet is the same within the noise, about 0.5 µs on sockets. A limit or a growing queue, however, moves **all** flows to the hierarchy for seconds, even if
+the limit is the receiver's CPU. On DPDK, 52 to 78% of the packets then passed the borders, and with queueing none did. A hierarchy that is slower than the
+link loses packets, as in the bold run.
+
+The other variant queues on the direct route, and gives the hierarchy only what it would drop, or everything above 15% loss. In the path
+simulation, a burst of 1.5 times the link's capacity for 0.5 s sends 42% through the borders, and 40% of the light traffic of the next 2 s. With
+queueing those are 18% and under 5%. With two routers per member it gains little (45 and 42%, against 44 and 34%), probably because the overflow before
+the limit counts as heavy loss. Neither variant loses a packet there.
