@@ -120,14 +120,45 @@ of each, because the first of three pairs timed out. The host withheld much CPU 
 | Seven heavy senders, seed 1 | 748, 21 ms (2,639 lost) | 7, 55 ms |
 | 27 channels | 36, 16 ms | 16, 24 ms |
 
+## Measurements of the present version
+
+The host was shared. "Free CPUs" means that no other program ran on the benchmark's CPUs.
+
+| Benchmark | Limiter | Rate control |
+|---|---|---|
+| Onset at three times the capacity, free CPUs, one run: goodput | | 0.97 to 0.995 |
+| The same: light packets lost; their p99, in full queues of 20 ms | up to 987; 10 to 62 | 0; 0.36 to 1.01 |
+| The same beside compilers, four runs of earlier commits, CPU-bound border | not run | **goodput 0.65 to 0.88; up to 17,837 light packets lost** |
+| 144 routers on 3 CPUs at up to 74,000 packets/s: loss | 0 | 0 |
+| Tagged TCP's share, 1 connection; 8 connections | 63%, 35%; 38% | 64%, 25%; 42%, 49% |
+| Six DPDK routers, offered 3.8 and 3.1 Mpps, one run: delivered; resends | 0.9 Mpps; 5.9 million (0.4.0) | 2.3 Mpps; 0 |
+| Six socket routers with 18 workers on 10 free CPUs, 2 Mpps: loss | 0.02% to 0.13% | **17%, 19%** |
+
+In the DPDK run, the excess was lost before the first router, and no limit dropped a packet. It shows no collapse, but not the controller's goodput.
+
+Failing seeds of 9000 to 9019, with the arrivals' threshold still at seven eighths. The limiter's figures are of 100 other seeds.
+
+| Simulation | Limiter | Rate control |
+|---|---|---|
+| Light sender while the capacity falls; behind a policer | 100%; 52% | 0; 0 |
+| Large rise of round trips | 92% | 5 of 20 |
+| Random loss on a very long link | 50% | 9 of 20 |
+| `LongQueue` | 14% | 3 of 20 |
+| `LastLinkBehindThreeBorders`, `CapOnOneSide`, `LowCapacity2` | 6%, 2%, 1% | 1 of 20 each |
+| `Flood40` | not counted | 1 of 20 |
+| `FirstLinkWithLargeLightSender` | 1% | 6 of 20, and 0 with the present threshold |
+| The ten other cases of `test_path_known_issues.py` | up to 13% | 0 |
+
 ## What remains
 
-- **Regressions:** a starved host loses packets, tagged TCP gets less beside native TCP, and `LongQueue` fails more often.
-- Receiver credits need a record in acknowledgements, and a measurement on real borders.
-- **Many senders at one link.** They need an aligned drain to succeed, which took up to 3 s with twelve channels. If acknowledgements stated the
-  receiver's total tagged arrivals (record 0x04), a sender could go on reducing while that total holds. The own deliveries must remain as a bound,
-  because the total says nothing about a flood on the sender's link.
-- A flood that grows slowly and stays below the capacity looks like a falling capacity to a sender that tracks it.
-- A failure is still noticed after 9/8 of the round trip plus 65 ms. Busy channels are now acknowledged 16 ms sooner, which that timeout could give back. With 45 ms, 8 of the 538 simulations fail.
+- **A nearly full host is a regression.** Stalls of 50 to 150 ms start limits, a limited route costs more CPU time per packet, and the stalled rounds lower the
+  capacity estimate. The 18 workers on 10 CPUs lost 0.1% and 4% while the allowance for stalls ignored the offered rate, and 17% and 19% with `can_catch_up`.
+  Those runs did not alternate, and other commits lie between them. The sender's own wait is a poor proxy. The receiver should state its own run time and
+  wait in record 0x04, and a limited channel without a backlog should keep the fast path.
+- 48 borders collapse at 1.1 times their capacity ([separate hosts](separate-hosts.md)). The cause is unknown. Diverting to equally full siblings is a suspect.
+- `release_backlog` drops a whole backlog in one call. That may be why a worker once took over 1 s for a batch under ThreadSanitizer.
+- `test_path_known_issues.py` still has the limiter's counts, and the tables of `docs/congestion.md` its figures. Count again over 100 seeds, and remove the issues that are gone.
+- Not measured: goodput at 1.2 to 4 times the capacity on DPDK, the cost for the packet path, a congested reverse path on real links, and a bottleneck shared with a sender of 0.4.0.
+- Light senders that together use most of a link start at their proportional share, and need about a second to regain the rest.
 - Split packets keep their DSCP value in a backlog.
-- `src/path` has not become smaller. The heavy-loss offload, the own pacing of the wait queue and the failover queue may now duplicate the rate limit.
+- `src/path` has 9,513 lines, against 8,426 in 0.4.0. No ablation has been run on this design. The heavy-loss offload, the pacing of the wait queue and the failover queue may duplicate the rate limit.
