@@ -53,3 +53,8 @@ replies.
 
 Two options were not built. Asking the follower every 6 s would take 3 s from the margin of each lease.
 Letting the leader relay a signed reply would replace the router's wake-up by a signature verification.
+
+## An idle DPDK worker
+
+A lab's idle border took 4.8% of a core: 950 wake-ups per second of 46 us each, two thirds of which were the virtual machine's context switch. After 100 ms without a frame,
+a worker now sleeps for 2 ms instead of 1 ms, and the router takes 3.0%. The price is that a queue of 4,096 frames then covers a sudden start at 2 Mpps, and no longer at 4.

@@ -42,6 +42,8 @@ secret with its nonce.
 **What it does not stop.** A peer, a former peer until the router restarts, and whoever reads the traffic know the secret. Their flood costs a
 MAC per frame, or a look at the replay window. A new nonce after each removal would exclude former peers, and was not built.
 
+`make test-dpdk-cards` has not run since the devices got their class queues.
+
 ## In the DPDK port
 
 A card that accepts `RTE_FLOW_ITEM_TYPE_RAW` gets three queues per worker: default, acknowledgements and data. The rules match two 16-bit words

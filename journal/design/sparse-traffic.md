@@ -45,8 +45,26 @@ it is for cold caches and page tables. No function of the router has over 2.6%.
 |---|---|
 | `epoll` instead of `poll` | Members took 105, 103, 107 and 105 us against 106, 106, 111 and 108, in four alternating pairs. Not kept: 3% is near the noise, and each replaced TUN device needs a new registration. |
 | Acknowledgements inside data datagrams | Not built. A member with 50 packets/s and three borders has data for the same border within 20 ms in under a third of the cases, and waiting for it costs a timer's wake-up. |
-| Acknowledgements that wake nobody | Not built. It saves up to one of a packet's three wake-ups at members, but only if the next packet precedes the timeout. Shorter timeouts end that, and round trips would need the kernel's arrival times. |
+| Acknowledgements that wake nobody | A prototype saves a fifth of the workers' time (see below). |
 | `io_uring` | Not built. It saves system calls and no wake-up. |
+
+## Acknowledgements that wake nobody
+
+A lab of `--shape 2x2x10` at 1,600 packets/s sends 8.5 datagrams per packet, and half of them are acknowledgements. A wake-up already makes only the necessary
+system calls: `poll`, one `recvmmsg`, and one `sendmmsg` per socket. The read of `schedstat` follows about one wake-up in four.
+
+In the prototype, a worker whose next deadline is under 70 ms away does not wait for its socket of acknowledgements. It reads that socket when it wakes for another reason, and at
+the latest 5 ms before the deadline. Three alternating pairs on a busy machine, per packet:
+
+| | Members: us | Their wake-ups | Borders: us | Their wake-ups |
+|---|---|---|---|---|
+| Today | 313 to 343 | 3.0 | 461 to 535 | 4.7 to 5.0 |
+| Prototype | 227 to 309 | 2.5 to 2.7 | 308 to 427 | 3.3 to 3.4 |
+
+It is not in the product, because each round trip then includes the sleep. The timeouts, the failure detector and the rate controller would all need the kernel's arrival
+time of each acknowledgement. Polls, nonces and signals share the socket, and would wait too.
+
+## What remains
 
 A real router has its host to itself, so its caches are warm and these wake-ups cost it little. The next step is to measure one router on its own CPU
 with hundreds of sparse peers. For the lab, only fewer cold pages per wake-up can help, such as one section for the worker's hot code.

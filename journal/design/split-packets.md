@@ -73,3 +73,20 @@ were later still, and the first router's socket overflowed. On a machine that wa
 
 None is kept. The condition of starvation came too late, and saved no memory. Without it, the ramp halves the memory, but it would also delay the
 longer retention that a failure needs at once. A better signal is the delay in the worker's own input: shorten the retention only when the alternative is a certain loss.
+
+## Where the remaining loss is
+
+Runs of 10 to 12 s on 10 CPUs of an idle machine, with the drop counter of each socket. The CPUs are about 90% busy.
+
+| Variant | Runs without loss | Runs with up to 0.2%, all in the sink's socket | Runs with more |
+|---|---|---|---|
+| As it is | 2 | 6 | 4 |
+| Retention capped at 100 ms | 1 | 2 | 1 |
+| At least 0.4 ms between the passes of a worker without a backlog | 0 | 2 | 2 |
+| The same with 1.2 ms | 0 | 2 | 2 |
+| `sched_yield` after delivering 32 or 256 packets | 5 | 3 | 0 |
+
+The small losses are in the sink's socket, which holds 10 ms, and at any time of a run. Page faults are thus not their cause on a host that keeps its memory. The yield lets the sink
+run on the egress worker's CPU. Eight runs do not show that it helps, and it would serve only a receiver on the same host, so it is not kept. The pauses save about 5% of the CPU time.
+
+The larger losses, 0.6% to 8%, came with the first version of the [rate controller](rate-control.md). Where they were traced, a stall had started a limit, and the routers dropped the packets as `overload`.
