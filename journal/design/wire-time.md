@@ -74,16 +74,48 @@ In the following trials of 22 s, the lab had 12 CPUs, and the flood trials ran a
 Those 8 workers saturate at 11.4 to 13.5 Mpps, which is only 3.8 to 4.5 times one worker with 42,000 prefixes. With a mean size of 1,000 bytes they
 saturate at 7.4 to 9.2 Mpps. The generator or the sink was the bottleneck in 3 of the first 6 trials, and in 5 of the others. The two routing tables have no more distinct prefixes.
 
+## After full batches and the strangers' queue (1996fed70)
+
+[border-time.md](border-time.md) has a border's stages, and what each change gains. Three alternating runs on an idle AMD EPYC with emulated flow rules:
+
+| Loss, % | Before (75cc7479a) | After |
+|---|---|---|
+| 2 workers, 2 Mpps beside 10 Mpps off the path, 10 s | 0, 0, 1.9 | 0, 0, 0 |
+| The same without flow rules | 0.7, 1.0, 3.6 | 0.14, 2.7, 6.8 |
+| 4 workers beside a flood that knows the streams | 0, 0, 0 | 0, 0, 0. Only now does that flood reach the data queues. |
+| 8 workers and 1.22 million prefixes, 10 beside 10 Mpps: a first trial of 5 s | 3.8, 8.4, 8.7 | 0, 0, 0, with up to 836 reordered packets |
+| A second trial on the same router | 6.3, 6.8, 11 | 0.13, 0.16, 0.40 |
+
+The changes of that row were not measured one by one. Keeping a flooded ring empty shows no gain without flow rules.
+
+## With the rate controller and the failure detector (0bb8b1838)
+
+The host was an idle AMD Zen 3 without AVX-512, so its figures do not compare with those above. [The manual](../../docs/performance.md) has the saturations and the
+losses. Six DPDK routers lost none of 44 million packets in both runs. Six socket routers on 10 CPUs lost 0 and 0.011%.
+
+`make bench-main` took 155 s. It passed at 3.04 Mpps, and lost 0.15% at 3.81. The untagged lab passed at 5.83 Mpps, with 112 ms of steal time per second, which voids the ratio of 0.52.
+
+| Hop | Routers | Cores | Busiest worker, % | User, ns per packet | Kernel, ns | Waiting for a CPU, ns | Packets per wake-up |
+|---|---|---|---|---|---|---|---|
+| Ingress | 5 | 2.44 | 80 | 230 | 571 | 11 | 205 |
+| Regional border | 3 | 2.58 | 88 | 328 | 519 | 1 | 474 |
+| Top-level border | 3 | 2.27 | 90 | 265 | 478 | 1 | 662 |
+| Top-level border | 3 | 2.53 | 85 | 283 | 548 | 1 | 435 |
+| Regional border | 3 | 2.70 | 91 | 267 | 618 | 1 | 775 |
+| Egress | 5 | 3.30 | 93 | 292 | 792 | 2 | 291 |
+
+Two thirds of the time are the kernel's. The median delay was 0.84 ms and the slowest 1% took 1.9 ms, or 17 ms in the worst second of the border's failure. The busiest
+worker of each hop is near its capacity while half of the CPUs are unused, so the rate follows the most loaded router.
+
 ## What stands in the way
 
-- **A border within 1.4 times its limit** needs 274 ns. A profile of the saturated worker on the busy machine is flat: MACs 24%, the driver 17%, next hop
-  and records 9%, parsing and header checks 10%, lookups 7%, acknowledgements and timers 8%. One instruction has 11%, the driver's prefetch of the next mbuf.
-  No other has 2%. Sampling suggests that it waits for a page walk, so the next step is to spread those prefetches over the MAC loop.
-- **The off-path flood** still costs genuine packets, even with flow rules. The suspected cause is that each poll of the default queue yields a batch of four frames.
-  The worker prefetches one batch ahead, so the data batch after it is prefetched during almost no work. Without rules, a ring of 16,384 frames also covers only 2.7 ms of a stall.
-- **8 workers** have not been profiled. The shared buffer pool, the larger table and the memory traffic of 24 load threads are the candidates.
-- **The lab's long tests.** Six routers lost none of 44 million packets during a seed change, against 57% for the release in the same test. The test then
-  failed, because an idle router took 5.1% to 5.7% of a core, and its limit is 5%. Killing a border at 2 Mpps on vhost-user, or at 3 Mpps on memif, loses 59% and 72%
-  (release: 65% and 74%), with delays of seconds.
+- **A border within 1.4 times its limit.** The changes save about 24 of 435 ns, and skipping idle channels was not measured alone. The limit was 74 to 144 ns of memory traffic and
+  70 ns of MACs on that machine, where the border took 240 to 435 ns. The ratio is thus still about 1.6 to 1.9. The limit and the border have never been timed in the same second, which
+  this host needs. No stage outside the MACs exceeds 50 ns, so the rest needs fewer instructions and fewer arrays between the stages.
+- **The first second of a trial.** One worker and 8 workers lose their packets there, and the trial then ends. A cold router grows its rings of records and probes its peers. That
+  cause is a guess. The same trials now also hold and resend more packets than before the failure detector, and some reorder a few.
+- **A flood without flow rules.** Filtering takes about 60 ns per frame, mostly the driver's page walk, so two workers are about 90% busy in the host's slow periods. A ring covers 2.7 ms, and a trial may lose 2.2 ms in all.
+- **The lab's long tests** need idle cores, and have run only beside compilers. There, the idle check passes with 3.1% to 4.1% of a core. The six routers lose 28% of 2 Mpps,
+  and the kill on vhost-user still delivers under 1 Mpps. In three alternating pairs on that overloaded host, six routers delivered 1.0 to 1.9 Mpps before the rate controller, and 0.9 to 1.5 with it.
 
 The handoff prefetch gained 1.07 in the prototype, and has not been measured alone in the product.
