@@ -46,3 +46,11 @@ and with it, it overwrites a full message. The encoder switches the mode for the
 A fixed threshold of 1,000 drops per second is crude, but a threshold relative to the forwarded traffic would be silent on a busy border. The
 end needs 10 s below half of that, so that a pulsed attack writes two lines and not hundreds. The counters are read when the control
 thread wakes anyway, so an idle router has no new timer.
+
+## Figures
+
+`alliance status` took 72 ms (worst of seven: 82 ms) in a region of 303 routers, and `router list` 49 ms.
+
+**The cost of sampling is not established.** One saturated DPDK worker changed its interval every 80 ms, in random order, with the encoder in the same process.
+At one in 1,000, the median rate was 1.009 of that without sampling at a border, and 1.002 at the egress, over 40 rounds each. The quartiles were 0.88 to 1.28, and
+busier runs gave medians from 0.80 to 1.33, so these runs cannot show 2%. Repeat them on an idle machine, and also compare with the commit before the hooks.

@@ -52,3 +52,19 @@ registry refuses a request whose new addresses are all excluded. A repeated impo
 ## The file
 
 It was saved again in 26 ways. 12 gave the same result, and the others were refused with the line and the cause. They were invalid names or no TOML.
+
+## The export of 2025-07-20
+
+`bench/sync.py` serves its 723,521 rows with StayRTR. The members have no routers, so a time ends when the last change is saved. Each row is one run,
+on a machine that ran much other work.
+
+| Version | Networks | First sync | Later change |
+|---|---|---|---|
+| First | The 200 largest in four regions, with 7 processes | 49.7 s, of which 28 s until the processes had StayRTR's records | 5.5 to 10.8 s through three levels |
+| First | 3,000 in one alliance | No plan after 50 s | |
+| Planning only changed blocks and involved participants | 1,500 in one alliance | Over 70 s | |
+| Also fewer log lines, and one check of the exclusions per request | The 200 largest in one alliance | 13.9 s | 0.8 to 1.1 s |
+
+The last run has 250,647 prefixes, and the independent check found no violation. The rows differ in shape and load, so they do not show what each change
+gains. **The present version has not been timed with three levels or 3,000 networks.** I guessed twice, wrongly, that one search of the ledger was
+linear. Profiles then showed 85% of the sync's time in logging its notes, and most of the registry's in `collect_exclusions`, which ran once for each participant.
