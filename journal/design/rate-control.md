@@ -87,7 +87,8 @@ have become ordinary tests. These unit tests inspected deleted code:
 `test_differential.py` now accepts the DSCP value 0 for a resent packet, which replaces the class losses. `EndpointThatNeverAcknowledgesGetsOnlyProbes`
 runs at version 4, because version 5 also sends such an endpoint the nonce. All other path simulations ran at version 1, and now run at the newest.
 
-Nobody but the author has checked this list yet.
+A second developer (a model) checked, by reading, that the list has every deleted test and that each successor exists. Two other tests have become weaker.
+The differential test accepts DSCP 0 on every resent packet, and no test bounds what a silent endpoint gets at version 5.
 
 ## Measurements of the first version
 

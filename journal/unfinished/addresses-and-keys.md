@@ -8,5 +8,4 @@ No patch belongs to this entry.
 4. No test covers the delayed settlement in `restrict_report`, or `prefix enforce` beside nodes of 0.4.0.
 5. The announcement of a nonce leaves a channel for each idle peer (16 KiB with its keys). Release those before alliances of thousands of members are supported.
 6. The packet rates have not been measured with and without data keys.
-7. One scenario gave no result in two runs on a saturated machine: `member apply --prune` replaces 9,990 members twice while the witnesses are cut off, and 140 small
-   changes and a restart follow. A command of its set-up ended with the advice to retry. The cause is unknown, and 0.4.0 was not compared.
+7. All 3,000 networks have imported into one alliance only. Repeat `bench.imports` with `--regions /t0/r0 /t0/r1 /t1/r0 /t1/r1`, which takes three times as long.
