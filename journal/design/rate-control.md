@@ -150,6 +150,20 @@ Failing seeds of 9000 to 9019, with the arrivals' threshold still at seven eight
 | `FirstLinkWithLargeLightSender` | 1% | 6 of 20, and 0 with the present threshold |
 | The ten other cases of `test_path_known_issues.py` | up to 13% | 0 |
 
+## On an idle machine
+
+These are three alternating runs of the finished controller and release 0.4.0, on an AMD Zen 3 with 32 CPUs and under 0.5 s of steal time in each.
+The first two rows include the gains of the packet path.
+
+| Case | 0.4.0 | Now |
+|---|---|---|
+| Six socket routers on 10 CPUs: loss at 2 Mpps for 22 s | 3.5%, 19.6%, 11.8% | 0, 0.0095%, 0.021% |
+| Six DPDK routers: the same | 0.42%, 1.21%, 0.50% | 0, 0, 0 |
+| A sudden load of three times a link's or a border's capacity, at the first and at a later hop: goodput | Not run | 0.996 to 0.998 |
+| The light member's loss in those, and its worst 99th percentile in full queues of 20 ms | Not run | 0, and 0.49 to 0.53 |
+
+The loss of 17% and 19% below thus did not occur here. Those runs shared their machine with other work.
+
 ## What remains
 
 - **A nearly full host is a regression.** Stalls of 50 to 150 ms start limits, a limited route costs more CPU time per packet, and the stalled rounds lower the
