@@ -56,7 +56,9 @@ std::string format_cell(const Json& value) {
   if (std::ranges::all_of(text, is_printable_ascii)) return text;
   // Terminals also obey the control characters above ASCII, and those that reverse the direction.
   std::string escaped = fmt::format("{:?}", text);
-  return escaped.size() == text.size() + 2 ? text : escaped;
+  // Quotes and backslashes are harmless, although each gets an escape character.
+  const std::size_t harmless_count = std::ranges::count(text, '"') + std::ranges::count(text, '\\');
+  return escaped.size() == text.size() + 2 + harmless_count ? text : escaped;
 }
 
 Table tabulate_records(const Json& records) {
