@@ -120,6 +120,7 @@ def test_router_loads_a_missing_exchange_key_once_it_is_restored(lab, member, tm
     (directory / "exchange-1.pem").rename(tmp_path / "registered.pem")
     (tmp_path / "other/exchange-1.pem").rename(directory / "exchange-2.pem")
     lab.start(member)
+    wait_until(lambda: lab.get_node(member).ready is not None, "the router answers")
     wait_until(lambda: lab.get_node(member).prefixes, "the router has its state")
     wait_until(lambda: "key" in member.fetch_page("/readyz")[1], "the missing key is reported")
 
