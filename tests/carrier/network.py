@@ -107,6 +107,7 @@ class Network:
                  "netns", router.namespace)
         for end in near, far:
             end.set_link("gso_max_segs", 1, "up")
+        for end in near, far:
             for version, address in end.addresses.items():
                 end.host.run("ip", "address", "add", f"{address}/{networks[version].prefixlen}",
                              "dev", end.name)

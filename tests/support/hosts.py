@@ -1,14 +1,18 @@
 """Runs unmodified programs in named network namespaces, none of which has a route out."""
 
 import contextlib
+import json
 import subprocess
 import sys
+from pathlib import Path
 
+from support.namespaces import enter_network_namespace
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 DNS_NAME = "service.test"
 DNS_ANSWER = "192.0.2.53"
 HTTP_PORT = 8000
+IFA_F_TENTATIVE = 0x40
 
 
 class Host:
@@ -19,11 +23,27 @@ class Host:
         self.addresses = dict(zip((4, 6), map(str, addresses)))
 
     def run(self, *command, check=True):
-        """Returns the standard output and standard error of `command`."""
+        """Returns the standard output and standard error of `command`.
+
+        Each IPv6 address that `command` has added is usable on return. Even without duplicate
+        address detection, it stays tentative until a kernel thread of all namespaces has seen it.
+        """
         with self.start(*command) as process:
             output = process.communicate(timeout=DEFAULT_TIMEOUT_S)[0]
         assert not check or process.returncode == 0, f"{command} in {self.namespace}:\n{output}"
+        wait_until(lambda: not self._has_tentative_address(),
+                   f"{self.namespace} has no tentative address", interval_s=0.005)
         return output
+
+    def _has_tentative_address(self):
+        """Ignores the addresses that stay tentative: duplicates, and those without a carrier."""
+        with enter_network_namespace(self.namespace):
+            rows = Path("/proc/thread-self/net/if_inet6").read_text().splitlines()
+            if not any(int(row.split()[4], 16) & IFA_F_TENTATIVE for row in rows):
+                return False
+            links = json.loads(subprocess.check_output(["ip", "-json", "-6", "address"]))
+        return any("tentative" in address and "dadfailed" not in address for link in links
+                   if "LOWER_UP" in link["flags"] for address in link["addr_info"])
 
     @contextlib.contextmanager
     def start(self, *command):
@@ -96,8 +116,10 @@ def connect_host(host, router, router_link, networks):
     """
     host.run("ip", "link", "add", "uplink", "type", "veth", "peer", router_link,
              "netns", router.namespace)
-    for end, link, index in ((router, router_link, 1), (host, "uplink", 2)):
+    ends = (router, router_link, 1), (host, "uplink", 2)
+    for end, link, _ in ends:
         end.run("ip", "link", "set", link, "up")
+    for end, link, index in ends:
         for network in networks:
             end.run("ip", "address", "add", f"{network[index]}/{network.prefixlen}", "dev", link)
     for network in networks:

@@ -40,8 +40,9 @@ def bypass_routers(sites):
 def send_dns_query(sender, source, server_address):
     """Sends one query with any `source` address, and does not require an answer."""
     sender.run("ip", "address", "add", source, "dev", "lo")
-    sender.run("dig", "-b", source, "+tries=1", "+timeout=1", f"@{server_address}", DNS_NAME,
-               check=False)
+    output = sender.run("dig", "-b", source, "+tries=1", "+timeout=1", f"@{server_address}",
+                        DNS_NAME, check=False)
+    assert "timed out" in output
     sender.run("ip", "address", "flush", "dev", "lo", "to", source)
 
 
