@@ -89,6 +89,7 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   configure_devices(route_socket_, links, settings.user_id, max_mtu);
   SysctlEditor sysctls(links, settings, store_, changes_);
   sysctls.keep_router_advertisements();
+  sysctls.keep_neighbor_entries();
   sysctls.configure_devices();
   // A host that forwards natively keeps doing so until the programs lead into open queues.
   if (!settings.is_converted && is_forwarding_enabled()) wait_for_router(links);

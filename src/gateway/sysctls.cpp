@@ -107,6 +107,15 @@ void SysctlEditor::keep_router_advertisements() {
   set_values(std::move(values));
 }
 
+void SysctlEditor::keep_neighbor_entries() {
+  SysctlValues values;
+  for (const std::string& link : settings_.upstream_links) {
+    values[make_name(4, link, "arp_evict_nocarrier")] = 0;
+    values[make_name(6, link, "ndisc_evict_nocarrier")] = 0;
+  }
+  set_values(std::move(values));
+}
+
 void SysctlEditor::configure_devices() {
   set_value(make_name(4, kInsideDevice, "rp_filter"), 0);
   set_value(make_name(6, kInsideDevice, "disable_ipv6"), 0);

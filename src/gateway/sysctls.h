@@ -26,6 +26,10 @@ class SysctlEditor {
   /// With forwarding on, a link accepts router advertisements, and keeps the routes from them, only
   /// if accept_ra is 2. A host that was already forwarding ignored them, and still does.
   void keep_router_advertisements();
+  /// A packet for a member reaches the egress program only if the next hop of its route has a MAC
+  /// address. Upstream links therefore keep their neighbor entries when they lose their carrier,
+  /// which leaves the routing daemon at least the 8 s of an unreachability detection.
+  void keep_neighbor_entries();
   void configure_devices();
   void enable_forwarding();
 

@@ -31,11 +31,12 @@ PEER_OUTSIDE_ADDRESS = "10.1.0.254"
 LINKS = (("eth0", "192.0.2.10/30", "192.0.2.9/30", 64496),
          ("eth2", "192.0.2.14/30", "192.0.2.13/30", 64497),
          ("ix0", "203.0.113.10/24", "203.0.113.11/24", 64501))
+# The links fail with their carrier. BFD is slow, so that a stall of the host withdraws no route.
 NEIGHBOR_CONFIG = """
     router id {own_address};
     log stderr all;
     protocol device {{}}
-    protocol bfd {{ interface "*" {{ interval 100 ms; multiplier 3; }}; }}
+    protocol bfd {{ interface "*" {{ interval 2 s; multiplier 3; }}; }}
     protocol kernel {{ ipv4 {{ export where source = RTS_BGP; }}; }}
     protocol static {{ ipv4; route {prefix} unreachable; }}
     protocol bgp {{

@@ -10,8 +10,8 @@ import struct
 import pytest
 
 from carrier.deliveries import PORT, connect_neighbor, count_deliveries, wait_for_deliveries
-from carrier.host_traffic import (check_flows, check_tcp, create_flows, create_forbidden_flows,
-                                  create_two_way_flows)
+from carrier.host_traffic import (HostTraffic, check_flows, check_tcp, create_flows,
+                                  create_forbidden_flows, create_two_way_flows)
 from carrier.network import VERSIONS, add_filter, parse_networks
 from support.hosts import Host
 from support.namespaces import enter_network_namespace
@@ -166,6 +166,22 @@ def test_several_upstream_links_with_strict_reverse_path_filters(testbed, pair):
     check_flows(pair.create_flows())
     # An inspected packet continues on the link on which it has arrived.
     wait_for_deliveries(inspected, pair.beta.host, 6, 5)
+
+
+def test_upstream_link_without_carrier_loses_no_packet_for_a_member(testbed, pair):
+    """The routes stay, as they do until BGP has converged. The tagged datagrams use `uplink`."""
+    gateway = pair.beta.gateway
+    link = testbed.network.connect(gateway.host, "peering", testbed.west.host)
+    for prefix in pair.alpha.prefixes:
+        link.add_route(prefix)
+    gateway.run_setup_command(gateway.downlink.name, link.name)
+
+    with HostTraffic(create_two_way_flows(pair.alpha.host, pair.beta.host)) as traffic:
+        link.peer.set_link("down")
+        wait_until(lambda: "linkdown" in gateway.host.run("ip", "route"), "the carrier is lost")
+        traffic.wait_for_delivery()
+
+    traffic.assert_delivered()
 
 
 @pytest.mark.parametrize("uses_netfilter", [0, 1])
