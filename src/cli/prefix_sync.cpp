@@ -1,5 +1,7 @@
 // The command `prefix sync`.
 
+#include <systemd/sd-daemon.h>
+
 #include <csignal>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -32,6 +34,7 @@ void run_until_signal(SyncRunner& runner) {
     loop.call_after(kPollInterval, poll_runner);
   };
   loop.post(poll_runner);
+  sd_notify(/*unset_environment=*/0, "READY=1");
   loop.run();
 }
 

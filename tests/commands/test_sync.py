@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import socket
 import subprocess
 
 import pytest
@@ -27,12 +28,17 @@ def cache(require_namespaces, tmp_path):
 
 @contextlib.contextmanager
 def run_sync(alliance, path):
-    """Yields the path of the log. The process must run until SIGTERM, and then exit 0."""
+    """Yields the path of the log. The process must notify systemd, and exit 0 only on SIGTERM."""
     log_path = path.with_suffix(".log")
-    with log_path.open("a") as log, subprocess.Popen(
+    notifications = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    notifications.bind("")
+    notifications.settimeout(DEFAULT_TIMEOUT_S)
+    environment = {"NOTIFY_SOCKET": "@" + notifications.getsockname()[1:].decode()}
+    with notifications, log_path.open("a") as log, subprocess.Popen(
             [BINARY, "lab", "admin", alliance.lab.directory, alliance.path, "prefix", "sync", path],
-            stderr=log, env=os.environ | SANITIZER_ENVIRONMENT) as process:
+            stderr=log, env=os.environ | SANITIZER_ENVIRONMENT | environment) as process:
         try:
+            assert notifications.recv(64) == b"READY=1"
             yield log_path
             assert process.poll() is None, log_path.read_text()
             process.terminate()

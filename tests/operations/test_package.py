@@ -9,7 +9,7 @@ from support import program
 from support.tools import run_tool
 from support.traffic import Traffic
 
-UNITS = ["zanmere-router@test.service", "zanmere-replica@test.service"]
+UNITS = ["zanmere-router@test.service", "zanmere-replica@test.service", "zanmere-sync@test.service"]
 
 
 @pytest.fixture(scope="module")
