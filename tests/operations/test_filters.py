@@ -118,7 +118,8 @@ def test_a_filter_and_a_trace_on_gateways(require_namespaces, lab):
     wait_until(is_filtered_at_source, "the sender's gateway filters")
     host.ping(victim.host_addresses[1])
     run_filter(lab, victim, "remove", "--destination", f"{destination}/32")
-    host.ping(destination)
+    wait_until(lambda: " 1 received" in host.ping(destination, check=False),
+               "the removal has reached every hop")
 
 
 def test_a_filter_and_a_trace_on_dpdk(lab):
