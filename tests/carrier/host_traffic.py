@@ -13,7 +13,7 @@ from support.hosts import Host
 from support.namespaces import enter_network_namespace
 from support.packets import IP_HEADER_SIZES, UDP_HEADER_SIZE
 from support.sockets import bind_receiver
-from support.traffic import BackgroundTask, Sender, Traffic
+from support.traffic import SO_TIMESTAMPNS, BackgroundTask, Sender, Traffic
 
 FAMILIES = {4: socket.AF_INET, 6: socket.AF_INET6}
 TRAFFIC_CLASS_OPTIONS = {4: (socket.SOL_IP, socket.IP_TOS),
@@ -109,7 +109,10 @@ class HostTraffic(Traffic):
             HostSender, min_round_interval_s=burst_size / rate_per_flow))
         for host in {flow.target.receiver.namespace: flow.target.receiver
                      for flow in flows}.values():
-            self.recorder.add_receiver(open_receiver(host), host.namespace)
+            receiver = open_receiver(host)
+            # A stall of this process must not look like a delay of the packets.
+            receiver.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+            self.recorder.add_receiver(receiver, host.namespace)
 
     def __enter__(self):
         super().__enter__()

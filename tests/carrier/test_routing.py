@@ -66,12 +66,11 @@ def check_outage(traffic, report=None):
     (log,) = report.logs
     gaps = [loss for loss in report.losses if loss.count_packets(traffic.start_time)]
     gaps += [delivery for deliveries in report.deliveries.values() for delivery in deliveries
-             if delivery.start_time > log.get_send_time(delivery.start_sequence) + MAX_OUTAGE_S]
-    send_times = [log.get_send_time(sequence) for gap in gaps
-                  for sequence in (gap.start_sequence, gap.end_sequence - 1)]
-    outage_s = max(send_times, default=0) - min(send_times, default=0)
+             if delivery.start_time > log.get_send_end_time(delivery.start_sequence) + MAX_OUTAGE_S]
+    outage_s = (max((log.get_send_time(gap.end_sequence - 1) for gap in gaps), default=0)
+                - min((log.get_send_end_time(gap.start_sequence) for gap in gaps), default=0))
     print(f"{outage_s=:.2f}")
-    assert outage_s < MAX_OUTAGE_S, gaps
+    assert outage_s < MAX_OUTAGE_S, "\n".join(map(repr, gaps))
 
 
 @use_layouts(*LAYOUTS)

@@ -22,6 +22,7 @@ class SendLog:
     sequence_count: int = 0
     round_times: list = field(default_factory=list)
     round_sequences: list = field(default_factory=list)
+    round_end_times: list = field(default_factory=list)
 
     def record_round(self, now, count):
         self.round_times.append(now)
@@ -33,6 +34,10 @@ class SendLog:
 
     def get_send_time(self, sequence):
         return self.round_times[bisect.bisect_right(self.round_sequences, sequence) - 1]
+
+    def get_send_end_time(self, sequence):
+        """Returns a time at which `sequence` had been sent, even if its sender has stalled."""
+        return self.round_end_times[bisect.bisect_right(self.round_sequences, sequence) - 1]
 
     def find_sequence(self, send_time):
         """Returns the first sequence number that was not sent before `send_time`."""

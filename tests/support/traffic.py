@@ -5,6 +5,7 @@ import itertools
 import math
 import selectors
 import socket
+import struct
 import sys
 import threading
 import time
@@ -18,6 +19,8 @@ from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 UDP_SEGMENT = 103
 UDP_GRO = 104
+SO_TIMESTAMPNS = 35
+TIMESPEC = struct.Struct("qq")
 # 40 packets of 1,500 bytes fit in one segmented send.
 MAX_SEGMENT_COUNT = 40
 DEFAULT_PACKET_RATE = 1000
@@ -74,6 +77,7 @@ class Sender(BackgroundTask):
                     self.log.record_round(time.time(), len(sequences))
                     for flow in self.flows:
                         self._send_packets(sender, flow, sequences)
+                    self.log.round_end_times.append(time.time())
                 self._stop_event.wait(self._round_interval_s)
 
     def _send_packets(self, sender, flow, sequences):
@@ -99,7 +103,10 @@ class Recorder(BackgroundTask):
             self.add_receiver(bind_receiver(endpoint), member.member_name + suffix, member.name)
 
     def add_receiver(self, receiver, name, router_name=None):
-        """Takes ownership of the bound UDP socket `receiver`."""
+        """Takes ownership of the bound UDP socket `receiver`.
+
+        If it has SO_TIMESTAMPNS, its delivery times are the kernel's.
+        """
         receiver.setblocking(False)
         receiver.setsockopt(socket.SOL_UDP, UDP_GRO, 1)
         self._selector.register(receiver, selectors.EVENT_READ, (name, router_name))
@@ -119,9 +126,15 @@ class Recorder(BackgroundTask):
             self._selector.close()
 
     def _receive_packets(self, receiver, name, router_name):
-        data, ancillary, _, _ = receiver.recvmsg(MAX_DATAGRAM_SIZE, socket.CMSG_SPACE(4))
-        now = time.time()
-        size = int.from_bytes(ancillary[0][2], sys.byteorder) if ancillary else len(data)
+        data, ancillary, _, _ = receiver.recvmsg(MAX_DATAGRAM_SIZE,
+                                                 2 * socket.CMSG_SPACE(TIMESPEC.size))
+        now, size = time.time(), len(data)
+        for _, option, value in ancillary:
+            if option == SO_TIMESTAMPNS:
+                seconds, nanoseconds = TIMESPEC.unpack(value)
+                now = seconds + nanoseconds / 1e9
+            else:
+                size = int.from_bytes(value, sys.byteorder)
         for offset in range(0, len(data), size):
             template, sequence = parse_packet(data[offset:offset + size])
             deliveries = self.deliveries.setdefault(template, [])
