@@ -85,6 +85,7 @@ class SocketPort final : public PacketPort {
   }
 
   FrameBatch receive_batch() override {
+    output_deadline_ = read_boot_clock() + kTimestampTolerance;
     if (const auto batch = std::exchange(full_batch_, std::nullopt)) update_path_count(*batch);
     while (next_source_ < kSourceCount) {
       const auto source = static_cast<Source>(next_source_++);
@@ -122,8 +123,9 @@ class SocketPort final : public PacketPort {
       device_packets_.clear();
       for (const BarePacket& packet : packets)
         device_packets_.emplace_back(packet.data, packet.size);
-      return device->send_packets(device_packets_);
+      return device->send_packets(device_packets_, output_deadline_);
     }
+    if (read_boot_clock() > output_deadline_) return 0;
     const std::uint64_t failure_count = bare_sender_->get_failure_count();
     for (const BarePacket& packet : packets)
       bare_queue_->add_packet({packet.data, packet.size}, hash_flow({packet.data, packet.size}));
@@ -290,6 +292,8 @@ class SocketPort final : public PacketPort {
   /// By `Exit`.
   std::array<std::variant<Endpoint, TunQueue>, 2> exits_;
   std::vector<ByteView> device_packets_;
+  /// A worker that hangs within a batch must not deliver it afterwards, because a sibling has.
+  BootTime output_deadline_ = BootTime::max();
   /// Present if an exit is an endpoint.
   std::optional<UdpSender> bare_sender_;
   std::unique_ptr<BareQueue> bare_queue_;

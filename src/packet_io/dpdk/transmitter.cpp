@@ -2,6 +2,8 @@
 
 #include "net/fragmentation.h"
 #include "net/packet_too_big.h"
+#include "platform/clock.h"
+#include "tag/constants.h"
 
 namespace zanmere {
 namespace {
@@ -27,6 +29,15 @@ const Interface* find_default_interface(const InterfaceTable& table) {
     result = interface.get();
   }
   return result;
+}
+
+/// Returns the number of frames that were older than `max_age_ms`.
+std::size_t discard_expired_frames(Backlog& backlog, std::uint32_t now_ms,
+                                   std::uint32_t max_age_ms) noexcept {
+  std::size_t count = 0;
+  while (count < backlog.get_size() && now_ms - backlog[count]->hash.usr > max_age_ms) ++count;
+  backlog.discard_buffers(count);
+  return count;
 }
 
 }  // namespace
@@ -213,18 +224,16 @@ void Transmitter::add_mtu_report(ByteView packet, std::size_t mtu) noexcept {
   for (Queue& queue : queues_) {
     Backlog& backlog = queue.backlog;
     if (backlog.get_size() < min_frame_count) continue;
+    // A worker that hangs within a pass must not deliver it afterwards, because a sibling has.
+    std::size_t expired_count = discard_expired_frames(backlog, to_milliseconds(read_boot_clock()),
+                                                       kTimestampTolerance.count());
     const std::size_t excess_count = backlog.flush_buffers([&](std::span<rte_mbuf*> buffers) {
       const std::size_t count =
           queue.interface.device.offer_frames(worker_index_, buffers, queue.queue_class);
       output_count_ += count;
       return count;
     });
-    std::size_t expired_count = 0;
-    while (expired_count < backlog.get_size() &&
-           now_ms_ - backlog[expired_count]->hash.usr > kMaxQueueTimeMs) {
-      ++expired_count;
-    }
-    backlog.discard_buffers(expired_count);
+    expired_count += discard_expired_frames(backlog, now_ms_, kMaxQueueTimeMs);
     if (excess_count + expired_count != 0) overflow_count_ += excess_count + expired_count;
   }
 }

@@ -44,11 +44,13 @@ class Transmitter {
   /// Offers each backlog of at least `min_frame_count` frames to its device.
   void flush_queues(std::size_t min_frame_count = 1) noexcept;
   /// Sets the time from which the age of further output counts.
-  void set_time(BootTime now) noexcept {
-    now_ms_ = now.time_since_epoch() / std::chrono::milliseconds(1);
-  }
+  void set_time(BootTime now) noexcept { now_ms_ = to_milliseconds(now); }
 
  private:
+  [[nodiscard]] static std::uint32_t to_milliseconds(BootTime time) noexcept {
+    return time.time_since_epoch() / std::chrono::milliseconds(1);
+  }
+
   struct Queue {
     const Interface& interface;
     QueueClass queue_class;

@@ -5,6 +5,7 @@
 #include "net/packet_fields.h"
 #include "packet_io/dpdk/grace_period.h"
 #include "packet_io/dpdk/memif/memif_device.h"
+#include "platform/clock.h"
 
 namespace zanmere {
 namespace {
@@ -91,7 +92,7 @@ FrameBatch DpdkWorkerPort::receive_batch() {
 }
 
 void DpdkWorkerPort::wait(BootTime now, BootTime deadline) {
-  transmitter_.set_time(now);
+  transmitter_.set_time(read_boot_clock());
   transmitter_.flush_queues();
   handoff_.flush_outputs();
   if (std::exchange(has_worked_, false)) idle_start_time_ = now;
@@ -103,9 +104,11 @@ void DpdkWorkerPort::wait(BootTime now, BootTime deadline) {
                                 : kLongSleepDuration;
   std::this_thread::sleep_for(std::min(duration, deadline - now));
   resume_device_access();
+  transmitter_.set_time(read_boot_clock());
 }
 
 void DpdkWorkerPort::discard_input() noexcept {
+  transmitter_.set_time(read_boot_clock());
   std::vector<rte_mbuf*> storage(table_.get_config().descriptor_count);
   for (const auto& interface : table_.get_interfaces()) {
     const std::span buffers = interface->device.receive_frames(worker_index_, storage);

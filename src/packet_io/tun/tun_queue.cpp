@@ -14,6 +14,7 @@
 
 #include "net/ip_packet.h"
 #include "packet_io/tun/gateway_devices.h"
+#include "platform/clock.h"
 
 namespace zanmere {
 namespace {
@@ -173,10 +174,11 @@ bool TunQueue::read_offloaded_packet() {
   return true;
 }
 
-std::size_t TunQueue::send_packets(std::span<const ByteView> packets) noexcept {
+std::size_t TunQueue::send_packets(std::span<const ByteView> packets, BootTime deadline) noexcept {
   std::size_t sent_count = 0;
   while (!packets.empty()) {
     CoalescedPacket coalesced = coalesce_packets(packets);
+    if (read_boot_clock() > deadline) break;
     const bool is_sent = coalesced.packet_count == 1 && packets[0].size() <= kMaxCopiedPacketSize
                              ? write_copy(packets[0])
                              : write_parts(coalesced, packets);

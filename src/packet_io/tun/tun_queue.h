@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "packet_io/tun/offload.h"
 #include "platform/file_descriptor.h"
 #include "platform/files.h"
@@ -58,8 +59,9 @@ class TunQueue {
   /// Returns whether a limit has ended the last batch, so that more packets may be waiting.
   [[nodiscard]] bool is_batch_full() const noexcept;
 
-  /// Sends `packets` in order, and returns how many of them the kernel accepted.
-  std::size_t send_packets(std::span<const ByteView> packets) noexcept;
+  /// Sends `packets` in order until `deadline`, and returns how many of them the kernel accepted.
+  std::size_t send_packets(std::span<const ByteView> packets,
+                           BootTime deadline = BootTime::max()) noexcept;
 
  private:
   [[nodiscard]] FileDescriptor open_queue() const;

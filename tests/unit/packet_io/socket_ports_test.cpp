@@ -40,6 +40,36 @@ TEST(SocketPortsTest, OnePassDiscardsSeveralExpiredBatches) {
   EXPECT_EQ(received_count + statistics.timeout_count + statistics.overflow_count, kPacketCount);
 }
 
+/// Returns how many of two packets each exit takes: at once, after a hang, and in the next batch.
+std::vector<std::size_t> send_around_a_hang() {
+  check_system_call(unshare(CLONE_NEWNET), "unshare");
+  // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant.
+  EXPECT_EQ(std::system("ip link set lo up && ip tuntap add tun1 mode tun multi_queue &&"
+                        "ip link set tun1 up"),
+            0);
+  const std::unique_ptr ports = open_socket_ports(
+      {.outside = parse_endpoint("127.0.0.1:7000"),
+       .member = {{.deliver = TunDevice{"tun1"}, .upstream = parse_endpoint("127.0.0.1:9")}}});
+  PacketPort& port = ports->bind_worker(0);
+  const std::array<std::uint8_t, 20> header{0x45, 0, 0, 20};
+  const std::vector packets(2, BarePacket{header.data(), header.size()});
+  std::vector<std::size_t> sent_counts;
+  for (const Duration delay : {0ms, kTimestampTolerance + 1ms, 0ms}) {
+    EXPECT_TRUE(port.receive_batch().frames.empty());
+    std::this_thread::sleep_for(delay);
+    for (const Exit exit : {Exit::kInside, Exit::kUpstream})
+      sent_counts.push_back(port.send_packets(exit, packets));
+  }
+  return sent_counts;
+}
+
+TEST(SocketPortsTest, BatchIsNotDeliveredAfterAHang) {
+  if (geteuid() != 0) GTEST_SKIP() << "a network namespace needs root";
+
+  EXPECT_THAT(std::async(std::launch::async, send_around_a_hang).get(),
+              testing::ElementsAre(2, 2, 0, 0, 2, 2));
+}
+
 TEST(SocketPortsTest, OverflowCountCoversTheDatagramsOfDroppedGroMessages) {
   constexpr std::size_t kPacketCount = 120'000;
   constexpr std::size_t kSegmentCount = 40;
