@@ -15,7 +15,9 @@ constexpr Duration kConvergenceTime = 3s;
 bool WithdrawalPolicy::update_state(const ForwardingSnapshot& snapshot, Faults faults,
                                     Instant now) {
   // A starting router assumes that its siblings are ready, so that a withdrawal spans a restart.
-  const bool is_starting = now.boot < snapshot.process_start_time + kRouterStartDelay;
+  // It cannot probe them before its ports are open, which takes DPDK seconds.
+  if (!first_update_time_) first_update_time_ = now.boot;
+  const bool is_starting = now.boot < *first_update_time_ + kRouterStartDelay;
   // A revoked router learns nothing more about its siblings, and needs no path to another lease.
   const bool is_replaced = faults.is_revoked && !snapshot.authorization.is_removed;
   const bool has_ready_sibling =

@@ -26,6 +26,7 @@ class WithdrawalPolicy {
   [[nodiscard]] bool may_exit(BootTime now) const { return now >= exit_time_; }
 
  private:
+  std::optional<BootTime> first_update_time_;
   /// The last time at which no sibling was ready.
   BootTime unready_sibling_time_ = BootTime::min();
   /// Present while the router is withdrawn.

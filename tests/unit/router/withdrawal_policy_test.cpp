@@ -76,8 +76,10 @@ TEST_F(WithdrawalPolicyTest, StaysUnlessASiblingIsReadyAndInService) {
 TEST_F(WithdrawalPolicyTest, AssumesAReadySiblingOnlyWhileItStarts) {
   snapshot.authorization.lease_deadline = {};
   set_sibling(Reachability::kUnknown);
-  EXPECT_TRUE(is_withdrawn_at(kRouterStartDelay - 1ms));
-  EXPECT_FALSE(is_withdrawn_at(kRouterStartDelay));
+  constexpr Duration kPortOpeningTime = 10s;
+  EXPECT_TRUE(is_withdrawn_at(kPortOpeningTime));
+  EXPECT_TRUE(is_withdrawn_at(kPortOpeningTime + kRouterStartDelay - 1ms));
+  EXPECT_FALSE(is_withdrawn_at(kPortOpeningTime + kRouterStartDelay));
 }
 
 TEST_F(WithdrawalPolicyTest, RevokedRouterWithdrawsUnlessItsMemberIsRemoved) {
