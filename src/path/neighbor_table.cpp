@@ -177,7 +177,7 @@ BootTime NeighborTable::find_oldest_send_time(BootTime now) const noexcept {
       oldest_time = std::min(oldest_time, channel->outgoing.get_oldest_send_time().value_or(now));
   }
   for (const Channel* channel : limited_channels_)
-    oldest_time = channel->backlog.find_oldest_time(oldest_time);
+    oldest_time = channel->backlog.get_oldest_time(oldest_time);
   return oldest_time;
 }
 

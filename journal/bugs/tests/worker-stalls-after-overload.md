@@ -6,6 +6,5 @@
 - **Cause:** Not established. One pass of the timers resends every packet that is due, however many. But killing or pausing a neighbour
   during the overload stalled no other router in eight runs. Releasing idle memory is another candidate.
   With the rate controller, a member reported it twice in one run, on a machine with a load of 100. Three further runs passed.
-  [Dropping a whole backlog at once](../../unfinished/bounded-backlog.md) is a new candidate.
 - **Fix:** None, because the stall cannot be reproduced.
 - **Test:** `test_overload_costs_no_lease_and_ends_with_the_load` in `tests/failures/test_interference.py`. It is unchanged.

@@ -21,9 +21,13 @@ constexpr Duration kMaxGrowthTime = 1s;
 constexpr int kSlightExcessRatio = 16;
 constexpr int kMaxGrowthRoundTripCount = 10;
 constexpr Duration kCheckInterval = 100ms;
+constexpr Duration kScanInterval = 10ms;
 /// An overload outlasts the pause of senders that react to its drops. It is shorter than the
 /// interval of the rate controller's drains, whose backlogs would otherwise prolong it for ever.
 constexpr Duration kOverloadHoldTime = 1s;
+/// It ends once the queue has been empty for this time. Bursts that the channel can carry would
+/// otherwise prolong it for ever.
+constexpr Duration kMaxEmptyTime = 2 * FairQueue::kTargetDelay;
 
 }  // namespace
 
@@ -35,12 +39,6 @@ BootTime FairQueue::Origin::get_oldest_time() const noexcept {
   return time;
 }
 
-BootTime FairQueue::find_oldest_time(BootTime now) const noexcept {
-  for (std::size_t turn = 0; turn < turns_.size(); ++turn)
-    now = std::min(now, origins_[turns_[turn]].get_oldest_time());
-  return now;
-}
-
 bool FairQueue::is_excess(OriginKey key) const noexcept {
   if (cost_ <= std::max(target_cost_, kMinTargetCost)) return false;
   const auto entry = indexes_.find(key);
@@ -49,8 +47,9 @@ bool FairQueue::is_excess(OriginKey key) const noexcept {
 
 void FairQueue::add_packet(OriginKey key, const Entry& entry, bool is_resend) {
   if (is_empty()) {
-    growth_start_time_ = entry.time;
+    oldest_time_ = growth_start_time_ = entry.time;
     checked_cost_ = 0;
+    if (entry.time > backlog_time_ + kMaxEmptyTime) overload_end_time_ = {};
   }
   const auto [item, is_new] = indexes_.try_emplace(key, origins_.size());
   if (is_new) {
@@ -104,8 +103,16 @@ void FairQueue::remove_origin() {
 }
 
 void FairQueue::update_state(const RateController& rate, Duration round_trip, BootTime now) {
-  target_cost_ =
-      std::max<std::int64_t>(rate.get_capacity() * (kTargetDelay / 1.0s), kMinTargetCost);
+  const double target_delay = to_seconds(kTargetDelay + 2 * rate.get_stall_duration());
+  target_cost_ = std::max<std::int64_t>(rate.get_capacity() * target_delay, kMinTargetCost);
+  if (!is_empty()) backlog_time_ = now;
+  if (now >= next_scan_time_) {
+    next_scan_time_ = now + kScanInterval;
+    scanned_turn_count_ = 0;
+    oldest_time_ = now;
+    for (std::size_t turn = 0; turn < turns_.size(); ++turn)
+      oldest_time_ = std::min(oldest_time_, origins_[turns_[turn]].get_oldest_time());
+  }
   if (now < next_check_time_) return;
   next_check_time_ = now + kCheckInterval + round_trip;
   // A new limit moves the bottleneck's queue here, which is no growth.
@@ -121,10 +128,12 @@ std::optional<FairQueue::Entry> FairQueue::take_dropped_packet(BootTime now) {
   // Arriving packets are dropped above the target, which is cheaper. Waiting ones are dropped only
   // at the start of an overload, and when the rate falls.
   const bool is_too_long = is_overloaded(now) && cost_ > 2 * target_cost_;
-  for (std::size_t turn = 0; turn < turns_.size(); ++turn) {
+  const bool is_too_old = oldest_time_ < now - kMaxDelay;
+  if (!is_too_long && !is_too_old) return std::nullopt;
+  for (std::size_t& turn = scanned_turn_count_; turn < turns_.size(); ++turn) {
     Origin& origin = origins_[turns_[turn]];
-    if (origin.get_oldest_time() >= now - kMaxDelay &&
-        !(is_too_long && origin.cost * std::ssize(turns_) >= cost_)) {
+    if (!(is_too_long && origin.cost * std::ssize(turns_) >= cost_) &&
+        !(is_too_old && origin.get_oldest_time() < now - kMaxDelay)) {
       continue;
     }
     const Entry entry = take_entry(origin, /*prefers_resend=*/false);

@@ -21,7 +21,7 @@ using OriginKey = std::uint32_t;
 /// overload. The queue then stays short, and drops the packets of the origins that fill most of it.
 class FairQueue {
  public:
-  /// The length of the queue in an overload.
+  /// The length of the queue in an overload, between workers that do not stall.
   static constexpr Duration kTargetDelay = std::chrono::milliseconds(20);
 
   struct Entry {
@@ -35,8 +35,10 @@ class FairQueue {
   [[nodiscard]] bool is_empty() const noexcept { return turns_.empty(); }
   [[nodiscard]] bool is_overloaded(BootTime now) const noexcept { return now < overload_end_time_; }
   [[nodiscard]] bool contains(OriginKey key) const noexcept { return indexes_.contains(key); }
-  /// Returns when the oldest packet was added, or else `now`.
-  [[nodiscard]] BootTime find_oldest_time(BootTime now) const noexcept;
+  /// Returns when the oldest packet of the latest scan was added, or else `now`.
+  [[nodiscard]] BootTime get_oldest_time(BootTime now) const noexcept {
+    return is_empty() ? now : std::min(oldest_time_, now);
+  }
   /// Returns whether the backlog exceeds the target delay, and `key` has at least an equal part.
   [[nodiscard]] bool is_excess(OriginKey key) const noexcept;
 
@@ -47,7 +49,7 @@ class FairQueue {
 
   /// Must precede each series of `take_packet`.
   void update_state(const RateController& rate, Duration round_trip, BootTime now);
-  /// Removes a packet that must be dropped, if there is one. The caller owns it.
+  /// Removes a packet that must be dropped, if the current scan finds one. The caller owns it.
   [[nodiscard]] std::optional<Entry> take_dropped_packet(BootTime now);
   /// Starts or prolongs an overload. It must follow each drop.
   void record_drop(BootTime now) noexcept;
@@ -80,6 +82,13 @@ class FairQueue {
   BootTime next_check_time_;
   BootTime growth_start_time_;
   BootTime overload_end_time_;
+  /// When `update_state` last found packets.
+  BootTime backlog_time_;
+  /// A queue can have thousands of origins, so only a periodic scan visits them all. It updates
+  /// `oldest_time_`, and `take_dropped_packet` continues it at `scanned_turn_count_`.
+  BootTime next_scan_time_;
+  BootTime oldest_time_;
+  std::size_t scanned_turn_count_ = 0;
 };
 
 }  // namespace zanmere

@@ -48,6 +48,7 @@ class QueueDelayEstimator {
   }
   void confirm_base_delay() noexcept { confirmed_round_trip_ = base_round_trip_; }
 
+  [[nodiscard]] Duration get_queue_delay() const noexcept { return queue_delay_; }
   /// Returns the mean difference between successive samples, as in RFC 3550.
   [[nodiscard]] Duration get_jitter() const noexcept { return jitter_; }
 

@@ -23,8 +23,10 @@ constexpr Duration kIdleTimeout = 3s;
 /// Bursts save both routers CPU time. A full queue drops more of them than of single packets, so
 /// they are shorter while it overflows.
 constexpr Duration kBurstInterval = 500us;
-/// The limit lets a late worker catch up on this time, in seconds.
+/// The limit lets a late worker catch up on this time, in seconds, and on its usual stalls.
 constexpr double kBurstTime = 0.005;
+/// A timer that is no later than this shows no stall.
+constexpr Duration kTimerSlack = 2ms;
 /// The weight of one round in the smoothed capacity and loss.
 constexpr double kRoundWeight = 0.25;
 /// That of a round in which a higher rate has raised the deliveries. A sender below its part thus
@@ -32,6 +34,8 @@ constexpr double kRoundWeight = 0.25;
 constexpr double kGainWeight = 0.75;
 /// The half-life of the highest rate of deliveries, in seconds.
 constexpr double kPeakHalfLife = 2;
+/// Stalls make rounds long and uneven, so one round counts for no more half-lives than this.
+constexpr double kMaxPeakDecay = 1.0 / 64;
 /// Added to the time in which a step corrects the queue, in seconds. It damps very short rounds.
 constexpr double kDampingTime = 0.02;
 /// A step that has no effect on the queue doubles in each round, from at least this value.
@@ -76,6 +80,7 @@ void RateController::expire_limit(BootTime now) noexcept {
 void RateController::record_sample(const DelaySample& sample, bool has_backlog,
                                    BootTime now) noexcept {
   was_blocked_ |= has_backlog;
+  is_waiting_ &= has_backlog;
   if (phase_ == Phase::kCompeting && now >= end_time_ && round_count_ > 0 &&
       capacity_ >= kMinCapacity)
     start_drain(sample.peer_time, now);
@@ -148,6 +153,7 @@ bool RateController::detect_congestion(const Round& round, WallTime peer_time,
 
   failure_count_ = 0;
   token_count_ = 0;
+  is_waiting_ = false;
   refill_time_ = now;
   peak_capacity_ = capacity_at_change_ = capacity_ = round.delivered_rate;
   if (is_lossy_ && capacity_ < kMinCapacity) {
@@ -296,8 +302,8 @@ bool RateController::compete_for_capacity(const Round& round, BootTime now) noex
 bool RateController::can_catch_up(const Round& round, BootTime now) noexcept {
   const double offered_rate = is_limited() ? measure_offered_rate(round, now) : round.sent_rate;
   mean_offered_rate_ = std::lerp(mean_offered_rate_, offered_rate, kRoundWeight / 2);
-  peak_delivered_rate_ = std::max(peak_delivered_rate_ * std::exp2(-round.duration / kPeakHalfLife),
-                                  round.delivered_rate);
+  const double decay = std::exp2(-std::min(round.duration / kPeakHalfLife, kMaxPeakDecay));
+  peak_delivered_rate_ = std::max(decay * peak_delivered_rate_, round.delivered_rate);
   return mean_offered_rate_ <= peak_delivered_rate_ && now > loss_time_ + kMaxDrainInterval;
 }
 
@@ -370,8 +376,11 @@ void RateController::set_rate(double rate, BootTime now) noexcept {
 }
 
 void RateController::refill_tokens(BootTime now) noexcept {
+  if (std::exchange(is_waiting_, false) && now > get_next_send_time() + kTimerSlack)
+    meter_.record_own_stall(now - get_next_send_time() - kTimerSlack, now);
   const double elapsed = to_seconds(now - std::exchange(refill_time_, now));
-  token_count_ = std::min(token_count_ + rate_ * elapsed, rate_ * kBurstTime);
+  const double burst_time = kBurstTime + to_seconds(meter_.get_stall_duration());
+  token_count_ = std::min(token_count_ + rate_ * elapsed, rate_ * burst_time);
 }
 
 }  // namespace zanmere

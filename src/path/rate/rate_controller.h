@@ -17,14 +17,17 @@ class RateController {
   [[nodiscard]] double get_capacity() const noexcept { return capacity_; }
   /// Returns the cost of this channel's packets in the bottleneck's queue. Requires a limit.
   [[nodiscard]] double estimate_queued_cost() const noexcept { return capacity_ * queue_delay_; }
+  /// Returns how long the two workers are repeatedly kept from running.
+  [[nodiscard]] Duration get_stall_duration() const noexcept { return meter_.get_stall_duration(); }
 
   /// Follows each new packet, whether it is sent or not. It may be omitted without a limit.
   void record_offer(std::int64_t cost) noexcept { offered_cost_ += cost; }
   /// Returns whether the limit lets a packet leave. Requires a limit.
   [[nodiscard]] bool can_send(BootTime now) noexcept {
     if (now != refill_time_) refill_tokens(now);
-    was_blocked_ |= token_count_ <= 0;
-    return token_count_ > 0;
+    is_waiting_ = token_count_ <= 0;
+    was_blocked_ |= is_waiting_;
+    return !is_waiting_;
   }
   /// Follows each packet that leaves. A new limit discards the earlier calls.
   void record_transmission(std::int64_t cost) noexcept { token_count_ -= cost; }
@@ -82,6 +85,8 @@ class RateController {
   Phase phase_ = Phase::kOpen;
   /// A packet has waited for the limit since `update_time_`.
   bool was_blocked_ = false;
+  /// The latest `can_send` has returned false, so the next is due at `get_next_send_time`.
+  bool is_waiting_ = false;
   /// The loss of the latest round, and of how many in a row, has exceeded the path's random loss.
   bool is_lossy_ = false;
   unsigned lossy_round_count_ = 0;

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "path/rate/queue_delay_estimator.h"
+#include "path/rate/stall_meter.h"
 
 namespace zanmere {
 
@@ -50,6 +50,7 @@ struct Round {
   double fragment_count = 1;
   /// The lowest of the round, which omits jitter.
   double queue_delay = 0;
+  /// The part of `target_delay` that covers jitter and stalls.
   double jitter = 0;
   double target_delay = 0;
   /// The change of `queue_delay`, or 0 while that stays within `get_margin` of an earlier value.
@@ -75,6 +76,11 @@ class RoundMeter {
   /// only packets that were sent from `start_time` on.
   [[nodiscard]] std::optional<Round> record_sample(const DelaySample& sample,
                                                    BootTime start_time) noexcept;
+  /// Notes that the sender has continued a backlog `duration` late.
+  void record_own_stall(Duration duration, BootTime now) noexcept {
+    stalls_.record_stall(duration, now);
+  }
+  [[nodiscard]] Duration get_stall_duration() const noexcept { return stalls_.get_duration(); }
   void discard_round() noexcept { start_.reset(); }
   /// Declares that the queue delay of the latest round belongs to the path.
   void accept_longer_path(bool is_certain, BootTime now) noexcept;
@@ -87,6 +93,9 @@ class RoundMeter {
   [[nodiscard]] Round measure_round(const DelaySample& sample) const noexcept;
 
   QueueDelayEstimator delays_;
+  StallMeter stalls_;
+  /// The `peer_time` of the latest sample.
+  WallTime peer_time_;
   /// The sample that precedes the current round.
   std::optional<DelaySample> start_;
   DeliveryCounts counts_;

@@ -129,7 +129,7 @@ RouteStatus Dispatcher::gather_status(const BatchContext& context, Hop& hop,
   if (hop.channel != nullptr && is_passing_member_ring(context, router, packet.stamp) &&
       is_congested(*hop.channel, now)) {
     const Duration delay =
-        now - hop.channel->backlog.find_oldest_time(now) + router.quality.get_timeout();
+        now - hop.channel->backlog.get_oldest_time(now) + router.quality.get_timeout();
     if (!is_recent(packet.stamp, context.now.wall + delay)) status.load = ChannelLoad::kOverloaded;
   }
   status.is_own_link_congested =

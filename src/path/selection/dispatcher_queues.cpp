@@ -9,6 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReleaseInterval = 1ms;
+/// One poll drops no more of a backlog, so that the worker continues to read its input.
+constexpr int kMaxDropCount = 2048;
 /// The spare capacity is unknown, so a backlog leaves just faster than it came at first. Its speed
 /// rises by `kReleaseSpeedStep` for each resend timeout without a loss.
 constexpr double kMinReleaseSpeed = 1.2;
@@ -70,7 +72,9 @@ BootTime Dispatcher::release_backlog(const BatchContext& context, Channel& chann
                          Stamp{boost::endian::load_big_u64(entry.packet.data)}, entry.flow_hash};
   };
   Route& route = router.get_route();
-  while (const std::optional entry = backlog.take_dropped_packet(now)) {
+  for (int drop_count = 0; drop_count < kMaxDropCount; ++drop_count) {
+    const std::optional entry = backlog.take_dropped_packet(now);
+    if (!entry) break;
     const StampedPacket packet = load_packet(*entry);
     if (route.is_sibling() || packet.stamp.is_returning()) {
       drop_excess(context, channel, packet);

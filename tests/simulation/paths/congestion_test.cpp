@@ -378,6 +378,43 @@ TEST(CongestionTest, WaitsForACpuDoNotHideAnOverload) {
   EXPECT_LT(result.light_p99_delay / 1ms, 15);
 }
 
+TEST(CongestionTest, SenderThatRunsOnlyBrieflyStillFillsItsBottleneck) {
+  CongestedNetwork congested(take_random_seed(), {.name = "LateSender", .queue_delay = 200ms});
+  Scheduler& scheduler = congested.network.scheduler;
+  PathRouter& sender = congested.network.get_router(congested.scenario.stage - 1, 0);
+  std::function<void()> pause_sender = [&] {
+    const Duration duration = scheduler.draw_duration(10ms, 30ms);
+    sender.paused_until = scheduler.get_time() + duration;
+    scheduler.call_after(duration + 2ms, pause_sender);
+  };
+  pause_sender();
+  congested.send_load(3s);
+  const CongestedNetwork::Result result = congested.measure_load(4s);
+
+  EXPECT_GT(result.goodput, 0.95);
+  EXPECT_EQ(result.light_lost_count, 0);
+}
+
+TEST(CongestionTest, JitterThatKeepsTheOrderLosesNothing) {
+  for (const std::uint64_t random_seed : {0, 1, 2, 3}) {
+    PathNetwork network(random_seed, kSingleRouters);
+    network.is_one_way = true;
+    network.packet_sizes = {1000};
+    std::array<Duration, 2> arrival_times{};
+    network.faults.emplace_back([&](Transmission& sent) {
+      if (sent.sender.stage + sent.receiver.stage != 5) return;
+      const Duration now = network.scheduler.get_time();
+      Duration& time = arrival_times[sent.sender.stage % 2];
+      time = std::max(time, now + network.scheduler.draw_duration(50ms, 90ms));
+      sent.delays = {time - now};
+    });
+    network.scheduler.run_for(5s);
+    network.send_traffic(10s, 700us);
+
+    EXPECT_EQ(network.count_lost_packets(), 0) << random_seed << network.describe_drops();
+  }
+}
+
 TEST(CongestionTest, WorkerThatWaitsForACpuToleratesTheFirstStallOfAPeer) {
   PathNetwork network(take_random_seed(), {});
   network.scheduler.run_for(4s);

@@ -82,6 +82,32 @@ TEST_F(FairQueueTest, GrowingBacklogLosesOnlyPacketsOfTheHeavyOrigin) {
   EXPECT_LT(take_packets(1000)[1], 50);
 }
 
+TEST_F(FairQueueTest, BurstAfterAnOverloadLosesNothing) {
+  while (!queue_.is_overloaded(now_)) {
+    add_packets(1, 20);
+    advance_time();
+  }
+  take_packets(1000);
+  for (int step = 0; step < 5; ++step) advance_time();
+  add_packets(1, 200);
+
+  EXPECT_TRUE(advance_time().empty());
+}
+
+TEST_F(FairQueueTest, OneScanDropsTheOldPacketsOfAllOrigins) {
+  constexpr OriginKey kOriginCount = 3000;
+  for (OriginKey origin = 0; origin < kOriginCount; origin += 2) add_packets(origin, 1);
+  now_ += 500ms;
+  for (OriginKey origin = 1; origin < kOriginCount; origin += 2) add_packets(origin, 1);
+  // These origins keep their turns after the scan.
+  for (OriginKey origin = 0; origin < kOriginCount; origin += 6) add_packets(origin, 1);
+  now_ += 500ms;
+
+  const std::map counts = advance_time();
+  EXPECT_EQ(counts.size(), kOriginCount / 2);
+  for (const auto& [origin, count] : counts) EXPECT_EQ(origin % 2 + count, 1) << origin;
+}
+
 TEST_F(FairQueueTest, NoPacketWaitsForMoreThanOneSecond) {
   add_packets(1, 2);
   add_packets(2, 1);
