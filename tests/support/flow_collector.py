@@ -39,16 +39,17 @@ class FlowCollector:
 
     def read_flows(self, expression="any"):
         """Returns the records that match the nfdump filter `expression`, in nfdump's JSON form."""
-        texts = (self._run_nfdump(path, "json", expression)
+        texts = (self._run_nfdump("-r", path, "-o", "json", expression)
                  for path in sorted(self.directory.glob("nfcapd.2*")))
         return [json.loads(record) for text in texts for record in re.findall(r"\{[^}]*\}", text)]
 
     def read_interface_names(self, expression="any"):
-        """Returns the pairs of input and output names among the matching records."""
-        texts = (self._run_nfdump(path, "fmt:%inam %onam", expression)
-                 for path in self.directory.glob("nfcapd.2*"))
-        return {tuple(line.split()) for text in texts for line in text.splitlines()
-                if line != "No matching flows"}
+        """Returns the pairs of input and output names among the matching records.
+
+        One process reads all files, because a name can be in an earlier file than its record.
+        """
+        text = self._run_nfdump("-R", self.directory, "-o", "fmt:%inam %onam", expression)
+        return {tuple(line.split()) for line in text.splitlines()}
 
     def wait_for_flows(self, expression, min_count):
         """Returns the matching records, once there are `min_count`."""
@@ -57,6 +58,5 @@ class FlowCollector:
         return self.read_flows(expression)
 
     @staticmethod
-    def _run_nfdump(path, output_format, expression):
-        return run_tool(TOOL_DIRECTORY / "nfdump", "-q", "-r", path, "-o", output_format,
-                        expression)
+    def _run_nfdump(*arguments):
+        return run_tool(TOOL_DIRECTORY / "nfdump", "-q", *arguments)
