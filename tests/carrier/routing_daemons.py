@@ -10,8 +10,9 @@ from support.waiting import wait_until
 
 TOOLS_DIRECTORY = REPOSITORY_ROOT / "build/tools/usr"
 EXAMPLES_DIRECTORY = REPOSITORY_ROOT / "packaging/examples"
-# BFD would otherwise time out while other tests use all cores.
-HIGH_PRIORITY = ["nice", "-n", "-15"]
+# BFD would otherwise time out while other tests use all cores. The command needs a new session,
+# because Linux divides the CPU time among sessions first.
+HIGH_PRIORITY = ["sh", "-c", 'echo -15 > /proc/self/autogroup; exec nice -n -15 "$@"', "sh"]
 MEMBER_AS, UPSTREAM_AS = 64500, 64496
 DEFAULT_PREFIXES = {4: "0.0.0.0/0", 6: "::/0"}
 BFD_DETECTION_TIME_S = 0.3
@@ -34,7 +35,7 @@ class RoutingDaemon(contextlib.ExitStack):
         process = self.enter_context(subprocess.Popen(
             ["ip", "netns", "exec", self._host.namespace, *HIGH_PRIORITY, *command],
             cwd=self._directory, stdin=subprocess.DEVNULL, stdout=logger.stdin,
-            stderr=subprocess.STDOUT))
+            stderr=subprocess.STDOUT, start_new_session=True))
         self.callback(process.kill)
 
 
