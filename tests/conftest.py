@@ -18,10 +18,21 @@ MAX_CLOCK_STEP_S = 1.5
 
 
 def pytest_collection_modifyitems(items):
-    """Starts the slowest directories first, so that the others run beside them."""
+    """Starts the slowest directories first, so that the others run beside them.
+
+    The files that build networks are spread over the whole run. All namespaces share one kernel
+    lock for their links and routes, and waiting for it delays the failovers under test.
+    """
     names = "history federation failures carrier differential life_cycle operations".split()
     ranks = {name: rank for rank, name in enumerate(names)}
     items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
+    file_positions = {}
+    for builds_networks in True, False:
+        paths = [item.path for item in items
+                 if (item.path.parent.name in ("carrier", "tun")) == builds_networks]
+        for index, path in enumerate(paths):
+            file_positions.setdefault(path, index / len(paths))
+    items.sort(key=lambda item: (file_positions[item.path], item.path))
 
 
 @pytest.hookimpl(tryfirst=True)
