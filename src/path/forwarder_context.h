@@ -63,6 +63,12 @@ struct BatchContext {
     return !can_deliver || header_checker.is_before_restart(stamp);
   }
 
+  /// Returns whether this is a border that may not know the switch time of a transfer yet. Its
+  /// packets then need the dispatcher and a second lookup, which doubles their cost.
+  [[nodiscard]] bool may_miss_switch_time() const noexcept {
+    return !is_ready && table.is_border() && table.get_addresses().has_transfers();
+  }
+
   /// Runs one stage of the pipeline: it calls `process(item)` for each of `items`, and prefetches
   /// one cache line each time.
   template <typename Item, typename Function>

@@ -253,7 +253,7 @@ void Dispatcher::drop_excess(const BatchContext& context, Channel& channel,
 
 bool Dispatcher::needs_sibling_decision(const BatchContext& context,
                                         const StampedPacket& packet) const {
-  if (context.is_ready || !context.table.is_border()) return false;
+  if (!context.may_miss_switch_time()) return false;
   const AddressTable& addresses = context.table.get_addresses();
   const AddressClass& destination =
       addresses.get_class(addresses.find_labels(packet.bytes).destination);

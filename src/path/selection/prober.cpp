@@ -49,8 +49,7 @@ void Prober::update_route(const BatchContext& context, Route& route) {
   const bool can_use_siblings = context.table.is_border() && !route.is_sibling();
   const bool has_new_failure = route.update_selection(
       can_use_siblings ? select_detour(route, neighbors_.get_siblings(), now) : nullptr, now);
-  // An unready border may have an outdated state, for which the dispatcher checks.
-  if (can_use_siblings && !context.is_ready) route.disable_bypass();
+  if (can_use_siblings && context.may_miss_switch_time()) route.disable_bypass();
   // The cause may affect all routers, and finding that out one by one would take a timeout each.
   const bool probes_all = has_new_failure && !congestion_detector_.is_congested(now);
   if (can_use_siblings) probe_siblings(context, route, probes_all);

@@ -60,6 +60,24 @@ TEST_F(InPlaceTest, BuildsTheSameDatagramsAsACopy) {
   }
 }
 
+TEST_F(InPlaceTest, UnreadyBorderWithoutTransfersCopiesNoPacket) {
+  TestRouter border(kBorders[0]);
+  TestRouter remote_border(kRemoteBorder);
+  border.tags_in_place = border.snapshot.is_shutting_down = true;
+  DatagramSealer sealer = alice.make_sealer(kBorders[0]);
+  const auto forward_packet = [&] {
+    const Bytes packet = make_packet("10.1.1.1", "10.2.0.1");
+    return border.forward_datagrams(kOutside, {sealer.seal_packet(0, border.now.wall, packet)});
+  };
+  forward_packet();
+  ASSERT_EQ(border.exchange_control_datagrams(remote_border).size(), 1);
+  border.now = make_instant(5s + kRouteCheckInterval);
+  forward_packet();
+  border.exchange_control_datagrams(remote_border);
+
+  EXPECT_EQ(forward_packet().at(0).frame_index, 0);
+}
+
 TEST_F(InPlaceTest, NoPacketOvertakesFragments) {
   const std::vector packets{build_packet(64), build_packet(3000), build_packet(65)};
   EXPECT_EQ(deliver_datagrams(alice.forward_datagrams(kInside, packets)), packets);
