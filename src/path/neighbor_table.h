@@ -43,8 +43,9 @@ class NeighborTable {
         own_worker_count_(config.worker_count),
         next_stream_number_(random_seed),
         retention_pool_(config.recovery_memory.get_max_retained_size(),
-                        config.recovery_memory.resident_size),
-        wait_pool_(config.recovery_memory.get_max_waiting_size()) {}
+                        config.recovery_memory.resident_size / 4 * 3),
+        wait_pool_(config.recovery_memory.get_max_waiting_size(),
+                   config.recovery_memory.resident_size / 4) {}
 
   /// Follows `table`, which the other methods then use. That invalidates all references to routes
   /// and neighbors. The packets of former peers become lost packets.
