@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "config/csv_table.h"
 #include "lab/load/traffic.h"
+#include "net/embedded_address.h"
 
 namespace zanmere {
 namespace {
@@ -41,6 +42,10 @@ std::set<Path> list_routing_tables(const Path& data_directory) {
 
 /// Sorts `plan`. Of the members that have one prefix, the first keeps it.
 AddressPlan normalize_plan(AddressPlan plan) {
+  // A random 6to4 or Teredo source embeds a foreign IPv4 address, so a router must drop it.
+  std::erase_if(plan, [](const LabelledPrefix& entry) {
+    return get_embedding_addresses().contains(entry.prefix.address);
+  });
   std::ranges::stable_sort(plan, {}, &LabelledPrefix::prefix);
   const auto has_equal_prefix = [](const auto& left, const auto& right) {
     return left.prefix == right.prefix;
