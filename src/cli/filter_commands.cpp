@@ -21,7 +21,7 @@ struct FilterOptions {
   bool use_json = false;
 };
 
-/// A sibling that has failed counts as unreachable within this time.
+/// Each sibling sends its list every second, so this allows for the loss of several.
 constexpr Duration kSiblingTimeout = 5s;
 
 void wait_for_siblings(const std::string& config_file) {
@@ -37,10 +37,11 @@ void wait_for_siblings(const std::string& config_file) {
     }
     if (names.empty()) return;
     if (std::chrono::steady_clock::now() >= deadline) {
-      throw CommandError(ExitStatus::kIncomplete,
-                         fmt::format("this router has the change, and repeats it to {}; it is safe "
-                                     "to run the command again",
-                                     fmt::join(names, ", ")));
+      throw CommandError(
+          ExitStatus::kIncomplete,
+          fmt::format("the command is in force at this router, but {} has not confirmed it; "
+                      "run it there too, or repeat it later",
+                      fmt::join(names, ", ")));
     }
     std::this_thread::sleep_for(10ms);
   }

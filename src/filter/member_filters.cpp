@@ -137,9 +137,10 @@ std::vector<std::string> MemberFilters::list_unconfirmed_siblings(
     const auto is_unconfirmed = [&](const auto& element) {
       return !element.second.confirming_siblings.contains(peer.link.peer_id);
     };
+    // A sibling that does not answer may be cut off from this router only, and have any filters.
     if (peer.is_sibling() && peer.may_be_running &&
-        peer.state->reachability != Reachability::kUnreachable &&
-        std::ranges::any_of(entries_, is_unconfirmed))
+        (peer.state->reachability == Reachability::kUnreachable ||
+         std::ranges::any_of(entries_, is_unconfirmed)))
       names.push_back(peer.location.router->descriptor.name);
   }
   return names;

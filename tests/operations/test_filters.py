@@ -88,9 +88,10 @@ def test_a_filter_moves_to_the_sender_outlasts_a_restart_and_spares_a_nested_mem
         wait_for_deliveries(spared)
         assert not any(map(recorder.has_delivered, flood))
 
+        # A router cannot tell a dead sibling from one that is cut off and still has the filters.
         for prefix in victim.prefixes:
-            assert "removed 1" in run_filter(lab, victim, "remove", "--destination", prefix).stdout
-        assert "unchanged" in run_filter(lab, victim, "remove", "--destination", network).stdout
+            result = run_filter(lab, victim, "remove", "--destination", prefix, expected_status=3)
+            assert f"{sibling} has not confirmed" in result.stderr
         wait_for_deliveries(flood)
 
         # The sibling's file still has the filters, and must not bring them back.
@@ -98,6 +99,12 @@ def test_a_filter_moves_to_the_sender_outlasts_a_restart_and_spares_a_nested_mem
         lab.wait_until_ready()
         wait_until(lambda: list_filters(lab, sibling)["filters"] == [], "the sibling has none")
         assert list_filters(lab, victim)["filters"] == []
+
+        wait_until(lambda: not list_filters(lab, victim)["unconfirmed_routers"],
+                   "the sibling confirms the removals")
+        run_filter(lab, victim, "add", "--destination", network, "--for", 600)
+        for expected in "removed 1", "unchanged":
+            assert expected in run_filter(lab, victim, "remove", "--destination", network).stdout
 
 
 def test_a_filter_and_a_trace_on_gateways(require_namespaces, lab):
