@@ -6,6 +6,7 @@
 #include "cli/difference.h"
 #include "cli/output.h"
 #include "ledger/addresses/attachment.h"
+#include "ledger/addresses/claims.h"
 #include "procedures/repetition.h"
 #include "registry/client/query.h"
 #include "registry/services/request_service.h"
@@ -25,6 +26,14 @@ std::string describe_incompletion(const Ledger& ledger, const ChangeRequest& req
         has_removed_child_key(ledger.state, child->replica_keys))
       return fmt::format("waiting for alliance {} to attach again", child->name);
   }
+  // The parent's withdrawal of a prefix leaves it registered here, but without any effect.
+  for (const PrefixUpdateView& update : list_prefix_updates(request.changes)) {
+    if (update.action != PrefixAction::kAdd || !ledger.state.delegation) continue;
+    for (const Prefix& prefix : update.prefixes) {
+      if (!is_assignable(*ledger.state.delegation, prefix))
+        return fmt::format("waiting for the parent to delegate {} again", to_string(prefix));
+    }
+  }
   if (completion != Completion::kSaved && ledger.confirmed_revision < revision)
     return fmt::format("waiting for the witnesses to confirm revision {}", revision);
   return find_wait_reason(ledger, completion >= Completion::kAttached ? revision : 0, scope);
@@ -40,17 +49,26 @@ bool attaches_alliance(const ChangeRequest& request) {
 bool has_saved_removals(const RegistrySession& session, std::vector<Change> changes) {
   std::erase_if(changes, std::not_fn(is_removal));
   if (changes.empty()) return true;
+  std::vector<Change> unmatched = changes;
   const auto match_entry = [&](const AuditEntry& entry) {
     if (!entry.request) return;
-    for (const Change& saved : decode_request(*entry.request).changes)
-      std::erase_if(changes, [&](const Change& change) { return repeats_removal(change, saved); });
+    for (const Change& saved : decode_request(*entry.request).changes) {
+      std::erase_if(unmatched,
+                    [&](const Change& change) { return repeats_removal(change, saved); });
+      // A member that has left and joined again may since have been expelled.
+      const auto* addition = std::get_if<AddParticipant>(&saved);
+      if (addition == nullptr) continue;
+      std::ranges::copy_if(changes, std::back_inserter(unmatched), [&](const Change& change) {
+        return repeats_removal(change, StartDeparture{.name = addition->name});
+      });
+    }
   };
   const Ledger ledger =
       session.read_ledger({.include_audit_log = true, .address_scope = RangeSet()}).ledger;
   std::ranges::for_each(ledger.audit_log, match_entry);
   session.open_audit_chain(ledger.audit_head, 0)
       .visit_records([&](const AuditReader::Record& record) { match_entry(record.entry); });
-  return changes.empty();
+  return unmatched.empty();
 }
 
 /// Returns `std::nullopt` if the registry is to decide on `request`, because the leader's state

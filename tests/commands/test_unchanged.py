@@ -3,8 +3,10 @@
 import pytest
 
 from support.administration import create_identity
+from support.known_issues import IncompleteChangeError, mark_known_issue
 from support.program import run_zanmere
-from support.waiting import DEFAULT_TIMEOUT_S
+from support.verdicts import build_udp_packets, count_delivered
+from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 
 def run_twice(alliance, *command):
@@ -78,6 +80,37 @@ def test_each_command_can_be_repeated_and_another_one_is_still_refused(region, r
     for command in ["admin", "revoke", "noc"], ["router", "revoke", "new"], ["member", "remove",
                                                                              "as64510"]:
         run_twice(region, *command)
+
+
+def test_command_whose_effect_has_ended_is_not_unchanged(region, root):
+    for verb in "add", "leave", "add", "remove":
+        region.run("member", verb, "as64510", "--timeout", DEFAULT_TIMEOUT_S)
+    region.assert_refused("has no", "member", "leave", "as64510")
+
+    root.run("prefix", "remove", "north", "2001:db8:1::/48", "--disconnect-members",
+             "--timeout", DEFAULT_TIMEOUT_S)
+    result = region.run("prefix", "add", "as64500", "2001:db8:1::/48", "--timeout", 3,
+                        expected_status=3)
+    assert "waiting for the parent to delegate 2001:db8:1::/48" in result.stderr
+
+
+@pytest.mark.long
+@mark_known_issue("a repeated command reads only its own alliance", IncompleteChangeError)
+def test_enforcement_is_not_unchanged_while_the_parent_has_relaxed_it(region, root, firewall):
+    receiver = region.lab.get_node("as64502")
+    packets = build_udp_packets("10.1.0.1", receiver.get_address())
+    replica_groups = region.list_nodes("replica"), root.list_nodes("replica")
+    firewall.track(*replica_groups[0], *replica_groups[1])
+    firewall.partition(*replica_groups)
+    root.run("prefix", "relax", "10.1.0.0/16", "--timeout", 10, expected_status=3)
+    wait_until(lambda: count_delivered(receiver.outside, receiver.deliver, packets),
+               "the other region has relaxed the prefix")
+
+    result = region.run("prefix", "enforce", "as64500", "--timeout", 10, expected_status=None)
+
+    assert result.returncode in (0, 3)
+    if result.returncode == 0 and count_delivered(receiver.outside, receiver.deliver, packets):
+        raise IncompleteChangeError(f"the prefix is on trial after {result.stdout!r}")
 
 
 def test_repeated_removal_waits_for_its_confirmation(region):
