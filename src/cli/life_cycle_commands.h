@@ -17,8 +17,9 @@ void define_leave(const RegistryGroup& member_group);
 void add_stage_targets(CLI::App& command, SetStage& change);
 void define_enforcement(const RegistryGroup& prefix_group);
 /// One enforced prefix ends the trial of a whole member, in which unlisted addresses pass. Throws
-/// an `InputError` if giving `added` to `name` would thus cut off traffic outside `native`.
-void refuse_cut_traffic(const RegistrySession& session, const std::string& name,
-                        const std::vector<Prefix>& added, const RangeSet& native = {});
+/// an `InputError` that ends with `override_hint` if `changes` would thus cut off traffic. A caller
+/// that has the `whole_state` passes it, which spares a query for each member that is not on trial.
+void refuse_cut_traffic(const RegistrySession& session, const std::vector<Change>& changes,
+                        std::string_view override_hint, const AllianceState* whole_state = nullptr);
 
 }  // namespace zanmere

@@ -172,6 +172,8 @@ void apply_members(const RegistrySession& session, const ApplyArguments& argumen
   if (arguments.allows_withdrawals && !arguments.is_forced)
     check_remaining_counts(arguments, ledger, members, difference);
   std::vector<Change> changes = make_changes(difference, arguments.options);
+  if (!arguments.is_forced)
+    refuse_cut_traffic(session, changes, "add --trial or --force", &ledger.state);
   if (arguments.is_dry_run) {
     check_changes(session, changes, ledger);
     return print_difference(difference, session.uses_json());
@@ -199,7 +201,8 @@ void define_apply(const RegistryGroup& group) {
   command.add_flag("--prune", arguments.allows_withdrawals,
                    "Remove the members and prefixes that the file lacks");
   command.add_flag("--force", arguments.is_forced,
-                   "Let --prune leave fewer than half as many members or prefixes");
+                   "Let --prune leave fewer than half as many members or prefixes, and cut off the "
+                   "unregistered prefixes of a member on trial");
   add_trial_option(command, arguments.options);
   add_disconnection_option(command, arguments.options);
 }

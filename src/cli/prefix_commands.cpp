@@ -5,11 +5,20 @@
 namespace zanmere {
 namespace {
 
+constexpr std::string_view kEnforcementHint = "first run `prefix enforce`";
+
 void update_prefixes(const RegistrySession& session, const UpdatePrefixes& change) {
+  using enum PrefixAction;
   // `--force` clears `refuses_takeover`.
-  if (change.action == PrefixAction::kAdd && !change.options.is_trial &&
-      change.options.refuses_takeover)
-    refuse_cut_traffic(session, change.participant, change.prefixes);
+  if (change.action == kAdd && !change.options.is_trial && change.options.refuses_takeover)
+    refuse_cut_traffic(session, {change}, "add --trial");
+  if (change.action == kInclude || change.action == kPrepareTransfer || change.action == kTransfer)
+    refuse_cut_traffic(session, {change}, kEnforcementHint);
+  session.submit_changes({change});
+}
+
+void release_addresses(const RegistrySession& session, const ReleasePrefix& change) {
+  refuse_cut_traffic(session, {change}, kEnforcementHint);
   session.submit_changes({change});
 }
 
@@ -35,9 +44,10 @@ void define_update(const RegistryGroup& group, const std::string& name, PrefixAc
 }
 
 void define_release(const RegistryGroup& group) {
-  auto [command, change] = group.add_change<ReleasePrefix>(
+  auto [command, change] = group.add_update<ReleasePrefix>(
       "release",
-      "Return withdrawn addresses to their covering prefix or, at the root, stop protecting them");
+      "Return withdrawn addresses to their covering prefix or, at the root, stop protecting them",
+      release_addresses);
   add_parsed_option(command, "PREFIX", change.prefix, parse_prefix, "IPv4 or IPv6 prefix")
       ->required();
 }

@@ -6,7 +6,9 @@
 #include "cli/life_cycle_commands.h"
 #include "cli/member_reports.h"
 #include "cli/output.h"
+#include "ledger/addresses/claims.h"
 #include "procedures/enforcement.h"
+#include "procedures/repetition.h"
 
 namespace zanmere {
 namespace {
@@ -82,23 +84,24 @@ void enforce_prefixes(const RegistrySession& session, const EnforcementArguments
 
 }  // namespace
 
-void refuse_cut_traffic(const RegistrySession& session, const std::string& name,
-                        const std::vector<Prefix>& added, const RangeSet& native) {
-  if (added.empty()) return;
-  const RangeSet added_ranges(added);
-  const LedgerReply reply = session.read_before_update(
-      {.address_scope = added_ranges, .surveyed_change = SetStage{name}});
-  const Participant* member = reply.ledger.state.find_participant(name);
-  if (session.is_request_saved() || member == nullptr || member->kind != ParticipantKind::kMember ||
-      (added_ranges - RangeSet(member->prefixes)).empty())
-    return;
-  const RangeSet listed = added_ranges | native;
-  std::vector<TrafficDecision> decisions = evaluate_survey(reply);
-  std::erase_if(decisions, [&](const TrafficDecision& decision) {
-    return decision.outcome == TrafficOutcome::kDrop || listed.contains(decision.traffic.prefix);
-  });
-  for (TrafficDecision& decision : decisions) decision.outcome = TrafficOutcome::kRefuse;
-  std::ignore = prepare_enforcement(decisions, "add --trial");
+void refuse_cut_traffic(const RegistrySession& session, const std::vector<Change>& changes,
+                        std::string_view override_hint, const AllianceState* whole_state) {
+  const RangeSet listed = find_change_scope(changes).value_or(RangeSet());
+  AllianceState partial_state;
+  if (whole_state == nullptr)
+    partial_state = session.read_before_update({.address_scope = listed}).ledger.state;
+  const AllianceState& state = whole_state != nullptr ? *whole_state : partial_state;
+  if (session.is_request_saved()) return;
+  for (const Participant* member : list_newly_enforced_members(state, changes)) {
+    if (whole_state != nullptr && get_held_ranges(*member).empty()) continue;
+    std::vector<TrafficDecision> decisions =
+        evaluate_survey(session.read_ledger(make_survey_request({member->name})));
+    std::erase_if(decisions, [&](const TrafficDecision& decision) {
+      return decision.outcome == TrafficOutcome::kDrop || listed.contains(decision.traffic.prefix);
+    });
+    for (TrafficDecision& decision : decisions) decision.outcome = TrafficOutcome::kRefuse;
+    std::ignore = prepare_enforcement(decisions, override_hint);
+  }
 }
 
 void define_enforcement(const RegistryGroup& prefix_group) {

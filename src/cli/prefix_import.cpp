@@ -103,12 +103,12 @@ void import_prefixes(const RegistrySession& session, const ImportArguments& argu
   const Participant& participant = get_participant(ledger.state, arguments.name);
   for (const ImportNote& note : plan.notes) report_progress(note.text);
   check_withdrawal_count(arguments, participant, plan);
-  if (!arguments.addition.is_trial && !arguments.is_forced)
-    refuse_cut_traffic(session, participant.name, plan.added, RangeSet(plan.native));
 
   AdditionOptions addition = arguments.addition;
   addition.refuses_takeover = addition.refuses_short_prefix = !arguments.is_forced;
   std::vector<Change> changes = make_changes(plan, ledger.state, participant, addition);
+  if (!arguments.is_forced)
+    refuse_cut_traffic(session, changes, "add --trial or --force", &ledger.state);
   Difference difference;
   if (!changes.empty()) {
     difference.push_back({.name = participant.name,

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "cli/difference.h"
+#include "cli/life_cycle_commands.h"
 #include "platform/clock.h"
 #include "procedures/enforcement.h"
 
@@ -92,6 +93,16 @@ const SyncRunner::Progress& SyncRunner::poll() try {
 
 void SyncRunner::run_plan(const RegistrySession& session, const CacheSnapshot& snapshot,
                           BootTime now) {
+  const AuditHead head =
+      session.read_ledger({.include_audit_log = true, .address_scope = RangeSet()})
+          .ledger.audit_head;
+  planner_.read_relaxations(head.record_count, [&](std::uint64_t first_index, const auto& visit) {
+    session.open_audit_chain(head, first_index)
+        .visit_records([&](const AuditReader::Record& record) {
+          if (record.entry.request)
+            std::ranges::for_each(decode_request(*record.entry.request).changes, visit);
+        });
+  });
   // A step that the plan no longer has needs no retry.
   auto refusals = std::exchange(refusals_, {});
   plan_time_ = snapshot.confirmation_time;
@@ -120,21 +131,22 @@ void SyncRunner::run_plan(const RegistrySession& session, const CacheSnapshot& s
   }
 }
 
-bool SyncRunner::prepare_step(const RegistrySession& session, SyncStep& step) {
-  if (step.action != SyncAction::kEnforce) return true;
+bool SyncRunner::prepare_step(const RegistrySession& session, SyncStep& step) try {
+  if (step.action != SyncAction::kEnforce) {
+    refuse_cut_traffic(session.renew_timeout(), step.changes, "first run `prefix enforce`",
+                       &ledger_->state);
+    return true;
+  }
   const LedgerReply reply = session.renew_timeout().read_ledger(
       {.address_scope = RangeSet(), .surveyed_change = std::get<SetStage>(step.changes.back())});
-  try {
-    if (!reply.survey)
-      throw InputError("the registry's leader cannot ask routers for their traffic");
-    const std::vector<Change> changes = prepare_enforcement(
-        decide_traffic(*reply.survey, reply.ledger.state), "run `prefix enforce --force`");
-    step.changes.insert(step.changes.begin(), changes.begin(), changes.end());
-    return true;
-  } catch (const InputError& error) {
-    record_refusal(step, error.what());
-    return false;
-  }
+  if (!reply.survey) throw InputError("the registry's leader cannot ask routers for their traffic");
+  const std::vector<Change> changes = prepare_enforcement(
+      decide_traffic(*reply.survey, reply.ledger.state), "run `prefix enforce --force`");
+  step.changes.insert(step.changes.begin(), changes.begin(), changes.end());
+  return true;
+} catch (const InputError& error) {
+  record_refusal(step, error.what());
+  return false;
 }
 
 void SyncRunner::submit_steps(const RegistrySession& session, std::span<const SyncStep> steps) {

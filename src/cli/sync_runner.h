@@ -37,7 +37,7 @@ class SyncRunner {
   };
 
   void run_plan(const RegistrySession& session, const CacheSnapshot& snapshot, BootTime now);
-  /// Adds the changes that keep unlisted traffic. Returns false if the enforcement must wait.
+  /// Adds the changes that keep unlisted traffic. Returns false if `step` would cut some off.
   bool prepare_step(const RegistrySession& session, SyncStep& step);
   /// Saves `steps` in one request. If that is refused, it tries each half.
   void submit_steps(const RegistrySession& session, std::span<const SyncStep> steps);

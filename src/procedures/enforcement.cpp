@@ -7,7 +7,10 @@
 
 #include "base/error.h"
 #include "base/search.h"
+#include "ledger/addresses/attachment.h"
+#include "ledger/addresses/claims.h"
 #include "ledger/addresses/imports.h"
+#include "ledger/addresses/prefix_editor.h"
 #include "procedures/special_prefixes.h"
 
 namespace zanmere {
@@ -20,7 +23,55 @@ bool is_forwarded(const Prefix& prefix) {
   return range == nullptr || range->is_anycast;
 }
 
+bool has_enforced_address(const AllianceState& state, const RangeSet& ranges) {
+  return !((ranges & state.protected_ranges) - state.stages.unenforced).empty();
+}
+
+bool gains_enforced_address(const AllianceState& state, const Participant& member,
+                            const PrefixUpdateView& update) {
+  const RangeSet ranges(update.prefixes);
+  switch (update.action) {
+    case PrefixAction::kAdd:
+      return !update.options.is_trial &&
+             !(RangeSet(sort_prefixes(update.prefixes).subtract_elements(member.prefixes)) -
+               get_held_ranges(member))
+                  .empty();
+    case PrefixAction::kInclude:
+      return !((ranges & member.withheld) - compute_detached_target(state).unenforced).empty();
+    case PrefixAction::kPrepareTransfer:
+    case PrefixAction::kTransfer:
+      return has_enforced_address(state, ranges);
+    default:
+      return false;
+  }
+}
+
 }  // namespace
+
+std::vector<const Participant*> list_newly_enforced_members(const AllianceState& state,
+                                                            const std::vector<Change>& changes) {
+  std::vector<const Participant*> members;
+  const auto is_candidate = [&](const Participant& member) {
+    return member.kind == ParticipantKind::kMember && std::ranges::count(members, &member) == 0 &&
+           !has_enforced_address(state, member.owned | member.pending | member.receivable);
+  };
+  for (const PrefixUpdateView& update : list_prefix_updates(changes)) {
+    const Participant* member = state.find_participant(update.participant);
+    if (member != nullptr && is_candidate(*member) &&
+        gains_enforced_address(state, *member, update))
+      members.push_back(member);
+  }
+  for (const Change& change : changes) {
+    const auto* release = std::get_if<ReleasePrefix>(&change);
+    if (release == nullptr) continue;
+    const RangeSet released = state.orphaned & RangeSet(release->prefix);
+    for (const Participant& member : state.participants) {
+      if (has_enforced_address(state, released & RangeSet(member.prefixes)) && is_candidate(member))
+        members.push_back(&member);
+    }
+  }
+  return members;
+}
 
 std::string_view to_string(TrafficOutcome outcome) {
   constexpr std::array kNames{"keep", "refuse", "drop"};

@@ -35,6 +35,11 @@ struct TrafficDecision {
 [[nodiscard]] std::vector<TrafficDecision> decide_traffic(const TrafficSurvey& survey,
                                                           const AllianceState& state);
 
+/// Returns the members that `changes` would give an enforced address, and that have none in
+/// `state`. `state` needs only the addresses that `changes` name.
+[[nodiscard]] std::vector<const Participant*> list_newly_enforced_members(
+    const AllianceState& state, const std::vector<Change>& changes);
+
 /// Returns the changes that must precede the enforcement. Throws an `InputError` that names every
 /// refused prefix and ends with `override_hint`, if there is one.
 [[nodiscard]] std::vector<Change> prepare_enforcement(const std::vector<TrafficDecision>& decisions,

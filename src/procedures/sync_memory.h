@@ -35,6 +35,8 @@ struct ParticipantMemory {
   RangeSet unenforced;
   /// The prefixes with such addresses, once their traffic is tagged.
   std::vector<PrefixTimer> trials;
+  /// The prefixes that an administrator has taken away although they had a ROA.
+  PrefixList removed;
 
   bool operator==(const ParticipantMemory&) const = default;
 };
@@ -43,12 +45,14 @@ struct SyncMemory {
   AllianceId alliance{};
   std::map<std::string, ParticipantMemory> participants;
   /// The most records that the cache has had for autonomous systems that the file does not list,
-  /// and the number of listed ones at that time.
+  /// and the listed ones at that time, in ascending order.
   std::uint64_t max_foreign_count = 0;
-  std::uint64_t listed_asn_count = 0;
+  std::vector<std::uint32_t> listed_asns;
   /// That of the cache's records, and when it last changed.
   std::uint64_t fingerprint = 0;
   WallTime change_time;
+  /// The number of the audit log's records that the sync has searched for relaxations.
+  std::uint64_t audit_record_count = 0;
 
   bool operator==(const SyncMemory&) const = default;
 };

@@ -29,14 +29,8 @@ RangeSet find_contested_ranges(const ImportSource& source) {
 
 SyncPlanner::SyncPlanner(SyncConfig config, SyncMemory memory)
     : config_(std::move(config)), memory_(std::move(memory)) {
-  std::uint64_t asn_count = 0;
-  for (const SyncParticipant& participant : config_.participants) {
+  for (const SyncParticipant& participant : config_.participants)
     subjects_.push_back({participant});
-    asn_count += participant.asns.size();
-  }
-  // The records of a newly listed AS are no loss of foreign ones.
-  if (std::exchange(memory_.listed_asn_count, asn_count) != asn_count)
-    memory_.max_foreign_count = 0;
   std::erase_if(memory_.participants, [&](const auto& entry) {
     return find_by(config_.participants, &SyncParticipant::name, entry.first) == nullptr;
   });
@@ -71,7 +65,14 @@ void SyncPlanner::set_records(std::vector<RouteOrigin> origins, WallTime now) {
     subject.source = std::move(source);
   }
   foreign_count_ = index_.get_record_count();
-  for (const std::uint32_t asn : asns) foreign_count_ -= index_.count_records(asn);
+  for (const std::uint32_t asn : asns) {
+    const std::uint64_t record_count = index_.count_records(asn);
+    foreign_count_ -= record_count;
+    // The records of a newly listed AS are no loss of foreign ones.
+    if (!std::ranges::binary_search(memory_.listed_asns, asn))
+      memory_.max_foreign_count -= std::min(record_count, memory_.max_foreign_count);
+  }
+  if (index_.get_record_count() > 0) memory_.listed_asns.assign(asns.begin(), asns.end());
   memory_.max_foreign_count = std::max<std::uint64_t>(memory_.max_foreign_count, foreign_count_);
   const std::uint64_t fingerprint = index_.compute_fingerprint();
   if (fingerprint != memory_.fingerprint) memory_.change_time = now;
@@ -110,6 +111,10 @@ void SyncPlanner::update_memory(const Subject& subject, const AllianceState& sta
   std::vector<Prefix> ignored = subject.config.ignored_prefixes;
   std::ranges::sort(ignored);
   ignored.erase(std::unique(ignored.begin(), ignored.end()), ignored.end());
+  // The sync itself withdraws only prefixes whose ROA is absent.
+  memory.removed = memory.seen.subtract_elements(registered)
+                       .subtract_elements(select_started(memory.absences, WallTime::max()))
+                       .add_elements(memory.removed.subtract_elements(registered));
   memory.seen = select_common(registered, memory.seen.add_elements(subject.source.prefixes))
                     .subtract_elements(PrefixList(ignored));
   if (memory.unenforced.empty()) return memory.trials.clear();
@@ -119,10 +124,28 @@ void SyncPlanner::update_memory(const Subject& subject, const AllianceState& sta
   const RangeSet owned =
       memory.unenforced & participant.owned & compute_detached_target(state).unenforced;
   memory.unenforced = owned | pending;
-  const PrefixList started = owned.select_overlapping(registered);
+  // Another network's ROA can be absent for a moment, so the trial of its range starts anew then.
+  const PrefixList started = (owned - subject.contested_ranges).select_overlapping(registered);
   const RangeSet untagged = (owned & state.stages.untagged) | pending;
   update_timers(memory.trials, started.subtract_elements(untagged.select_overlapping(started)),
                 now);
+}
+
+void SyncPlanner::read_relaxations(std::uint64_t record_count, const AuditSource& source) {
+  const auto has_unenforced = [](const auto& entry) { return !entry.second.unenforced.empty(); };
+  if (memory_.audit_record_count < record_count &&
+      std::ranges::any_of(memory_.participants, has_unenforced)) {
+    source(memory_.audit_record_count, [&](const Change& change) {
+      const auto* request = std::get_if<SetStage>(&change);
+      if (request == nullptr || request->stage == Stage::kEnforced) return;
+      const RangeSet ranges(request->prefixes);
+      for (auto& [name, memory] : memory_.participants) {
+        if (request->participant.value_or(name) == name)
+          memory.unenforced = ranges.empty() ? RangeSet() : memory.unenforced - ranges;
+      }
+    });
+  }
+  memory_.audit_record_count = record_count;
 }
 
 void SyncPlanner::plan_enforcement(const Subject& subject, const AllianceState& state,

@@ -63,6 +63,13 @@ class SyncPlanner {
   [[nodiscard]] SyncPlan make_plan(const AllianceState& state, WallTime now,
                                    const StepFilter& is_deferred);
 
+  /// Calls its second argument with each change of the audit log from the given record on.
+  using AuditSource =
+      std::function<void(std::uint64_t first_index, const std::function<void(const Change&)>&)>;
+  /// Stops waiting to enforce what an administrator has relaxed since the last call. A state does
+  /// not show an enforcement and a relaxation that have both happened between two plans.
+  void read_relaxations(std::uint64_t record_count, const AuditSource& source);
+
   [[nodiscard]] const SyncMemory& get_memory() const { return memory_; }
   /// Returns whether a timer has ended after `earlier` and until `now`.
   [[nodiscard]] bool has_ended_timer(WallTime earlier, WallTime now) const;

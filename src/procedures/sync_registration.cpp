@@ -15,11 +15,13 @@ RangeSet select_enforced(const AllianceState& state, const RangeSet& scope) {
   return (scope & state.protected_ranges) - state.stages.unenforced;
 }
 
-/// Returns `source` without the new prefixes for which the registry would refuse the whole step.
+/// Returns `source` without `removed_prefixes`, and without the new prefixes for which the registry
+/// would refuse the whole step.
 ImportSource select_registrable(ImportSource source, const AllianceState& state,
-                                const Participant& participant, bool is_cache_complete,
-                                SyncPlan& plan) {
+                                const Participant& participant, const PrefixList& removed_prefixes,
+                                bool is_cache_complete, SyncPlan& plan) {
   const RangeSet withdrawn = select_enforced(state, state.orphaned);
+  const std::set<Prefix> removed(removed_prefixes.begin(), removed_prefixes.end());
   std::vector<Prefix> awaited;
   PrefixList::Builder skipped;
   for (const Prefix& prefix :
@@ -32,7 +34,7 @@ ImportSource select_registrable(ImportSource source, const AllianceState& state,
     const RangeSet ranges(prefix);
     if (prefix.length < kMinPrefixLength) {
       add_alert("it is shorter than /8");
-    } else if (withdrawn.overlaps(ranges)) {
+    } else if (withdrawn.overlaps(ranges) || removed.contains(prefix)) {
       add_alert("an administrator has withdrawn addresses in it; use `prefix add`");
     } else if (state.delegation && !state.delegation->assignable.contains(prefix)) {
       if (!select_tagged(state, ranges).contains(prefix)) {
@@ -143,8 +145,9 @@ void SyncPlanner::plan_registration(Subject& subject, const AllianceState& state
       std::back_inserter(changed),
       [&](const Prefix& prefix) { return !subject.source.conflicts.contains(prefix); });
   if (changed.empty()) return;
-  const ImportSource source = select_registrable(restrict_source(subject.source, changed), state,
-                                                 participant, is_cache_complete, plan);
+  const ImportSource source =
+      select_registrable(restrict_source(subject.source, changed), state, participant,
+                         memory_.participants[participant.name].removed, is_cache_complete, plan);
   const AllianceState involved =
       select_involved(common_state_, state, participant, RangeSet(source.prefixes));
   ImportPlan import = plan_import(source, involved, participant, {});

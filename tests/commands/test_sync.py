@@ -127,7 +127,11 @@ def test_single_runs_share_their_timers_and_change_nothing_twice(root, region, c
     assert read_row(region, IPV4_PREFIX) == ("owned", "trial")
     assert read_row(region, "10.9.0.0/16") == ("owned", "enforced")
 
+    # No run sees this prefix enforced, so only the audit log shows the administrator's decision.
+    for verb in "enforce", "relax":
+        region.run("prefix", verb, "as64500", IPV6_PREFIX, "--timeout", DEFAULT_TIMEOUT_S)
     assert run_once(region, "as64500", enforce_after_seconds=0) == "complete"
     assert read_row(region, IPV4_PREFIX) == ("owned", "enforced")
+    assert read_row(region, IPV6_PREFIX) == ("owned", "trial")
     region.run("prefix", "relax", "as64500", IPV4_PREFIX)
     assert run_once(region, "as64500", enforce_after_seconds=0) == "unchanged"

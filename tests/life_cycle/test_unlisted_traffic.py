@@ -5,8 +5,10 @@ import signal
 import pytest
 
 from support.administration import Alliance
+from support.rpki_cache import RpkiCache
 from support.verdicts import (assert_dropped, assert_passed, build_udp_packets,
                               reload_member_settings)
+from support.waiting import DEFAULT_TIMEOUT_S
 
 REGION = "/t0/r0"
 NON_MEMBER_ADDRESS = "192.0.2.1"
@@ -81,6 +83,38 @@ def test_prefix_with_traffic_in_both_directions_stays_native(lab, member):
     send_inbound(member, "198.51.100.2")
     assert_dropped(member, member.inside, build_udp_packets("198.51.101.1", NON_MEMBER_ADDRESS),
                    "source_not_owned")
+
+
+def test_no_command_ends_a_trial_by_giving_an_enforced_address(lab, require_namespaces, tmp_path):
+    members_file = tmp_path / "members.csv"
+    members_file.write_text("alliance,member,prefix\n/north,a,10.1.0.0/16\n"
+                            "/north,b,10.2.0.0/16\n/north,b,10.1.9.0/24\n")
+    lab.up("--members", members_file, "--borders", 1)
+    member, region = lab.get_node("a"), Alliance(lab, "/north")
+    lab.administer("/", "prefix", "add", "north", "10.0.0.0/8", "--timeout", DEFAULT_TIMEOUT_S)
+    for command in (["remove", "b", "10.1.9.0/24"], ["exclude", "a", "10.1.128.0/17"],
+                    ["relax", "a", "10.1.0.0/17"]):
+        region.run("prefix", *command, "--timeout", DEFAULT_TIMEOUT_S)
+    send_outbound(member, "198.51.100.1")
+    send_inbound(member, "198.51.100.1")
+    members_file.write_text("alliance,member,prefix\n/north,a,10.1.0.0/16\n"
+                            "/north,b,10.2.0.0/16\n/north,a,10.3.0.0/16\n")
+
+    with RpkiCache(tmp_path) as cache:
+        cache.publish_roas([(64500, "10.3.0.0/16")])
+        cache.start()
+        sync_file = cache.write_sync_file(tmp_path / "sync.toml", {"a": [64500]})
+        for command in (["prefix", "sync", sync_file, "--once"],
+                        ["member", "apply", members_file, "--alliance", "/north"],
+                        ["prefix", "transfer", "a", "10.2.1.0/24"],
+                        ["prefix", "transfer", "a", "10.2.1.0/24", "--prepare"],
+                        ["prefix", "include", "a", "10.1.128.0/17"],
+                        ["prefix", "release", "10.1.9.0/24"]):
+            region.assert_refused("cut off addresses in 198.51.100.0/24", *command)
+
+    region.run("prefix", "enforce", "a", "--timeout", DEFAULT_TIMEOUT_S)
+    region.run("prefix", "release", "10.1.9.0/24", "--timeout", DEFAULT_TIMEOUT_S)
+    send_outbound(member, "198.51.100.1")
 
 
 def test_refusal_outlasts_a_restart_and_yields_to_force(lab, member):

@@ -45,7 +45,7 @@ class SyncPlannerTest : public testing::TestWithParam<int> {
   /// The planners keep only what their state files have.
   void start_planners(std::optional<std::chrono::seconds> withdrawal_delay) {
     std::map<std::string, std::vector<SyncParticipant>> levels{
-        {region, {{"as1", {1}}, {"as2", {2}}}}};
+        {region, {{"as1", {1}}, {"as2", second_asns}}}};
     for (const auto& [child, parent] : list_parents()) levels[parent] = {{child, {1, 2}}};
     for (const auto& [alliance, participants] : levels) {
       const Path path = directory.get_path() / alliance;
@@ -100,6 +100,7 @@ class SyncPlannerTest : public testing::TestWithParam<int> {
   TemporaryDirectory directory;
   TestFederation federation{list_parents()};
   std::string region = GetParam() == 0 ? "root" : list_parents().back().first;
+  std::vector<std::uint32_t> second_asns{2};
   std::map<std::string, SyncPlanner> planners;
   WallTime now{1'000'000s};
   std::set<std::string> alerts;
@@ -181,6 +182,29 @@ TEST_P(SyncPlannerTest, FaultyCacheWithdrawsNothingAndStartsNoTimer) {
   EXPECT_EQ(describe_prefix(kFirst), "unprotected");
 }
 
+TEST_P(SyncPlannerTest, FurtherAsInTheFileNeitherHidesNorCausesAFaultOfTheCache) {
+  enforce_rows(all_rows);
+  for (std::uint32_t asn = 100; asn < 120; ++asn) second_asns.push_back(asn);
+  start_planners(kWithdrawalDelay);
+  run_syncs(remaining_rows, {}, 900);
+  run_syncs(remaining_rows, kWithdrawalDelay, 900);
+  EXPECT_EQ(describe_prefix(kFirst), kEnforced);
+
+  run_syncs(remaining_rows);
+  run_syncs(remaining_rows, kWithdrawalDelay);
+  EXPECT_EQ(describe_prefix(kFirst), "unprotected");
+}
+
+TEST_P(SyncPlannerTest, RangeGetsAWholeTrialAfterAnotherNetworksRoaIsGone) {
+  run_syncs({{1, kFirst}});
+  enforce_rows({{1, kFirst}, {9, kNested}});
+  run_syncs({{1, kFirst}}, kEnforcementDelay);
+  EXPECT_EQ(describe_prefix(kNested), kOnTrial);
+
+  run_syncs({{1, kFirst}}, kEnforcementDelay);
+  EXPECT_EQ(describe_prefix(kNested), kEnforced);
+}
+
 TEST_P(SyncPlannerTest, OtherNetworksRoaForAnEnforcedAddressOnlyRaisesAnAlert) {
   enforce_rows(all_rows);
   const int previous_count = request_count;
@@ -217,6 +241,23 @@ TEST_P(SyncPlannerTest, AdministratorIsNotOverruled) {
   EXPECT_EQ(describe_prefix(kThird), kAnnounced);
   EXPECT_EQ(describe_prefix(kSecond), "owner= senders= enforced");
   EXPECT_THAT(alerts, Contains(HasSubstr("an administrator has withdrawn")));
+}
+
+TEST_P(SyncPlannerTest, PrefixThatWasRemovedOnTrialReturnsOnlyByACommand) {
+  run_syncs(all_rows);
+  UpdatePrefixes change{"as1", PrefixAction::kRemove, {parse_prefix(kFirst)}};
+  federation.run_command(region, change);
+  run_syncs(remaining_rows);
+  start_planners(kWithdrawalDelay);
+  enforce_rows(all_rows);
+
+  EXPECT_EQ(describe_prefix(kFirst), "owner= senders= trial");
+  EXPECT_THAT(alerts, Contains(HasSubstr("an administrator has withdrawn")));
+
+  change.action = PrefixAction::kAdd;
+  federation.run_command(region, change);
+  run_syncs(all_rows);
+  EXPECT_THAT(alerts, IsEmpty());
 }
 
 TEST_P(SyncPlannerTest, PrefixWhoseRoaEndsOnTrialIsNotEnforced) {
