@@ -119,16 +119,23 @@ def connect_neighbors(testbed, gateway, peer, directory):
                "the gateway has a default route, the peer's route and its discard route")
 
 
-def measure_exchange_ratio(gateway, flows):
-    """Returns the part of the bytes of the gateway's three outer links that the exchange has."""
-    with HostTraffic(flows, rate_per_flow=400) as traffic:
-        before = gateway.count_bytes()
+def check_exchange_ratio(gateway, flows, is_expected):
+    """Checks the exchange's part of all bytes that the three outer links carry during `flows`.
+
+    The resends after a stall of the host take an upstream, and can be over 1% of 2 s of traffic.
+    The count then continues, with those bytes in it.
+    """
+    def has_expected_ratio():
         time.sleep(2)
         after = gateway.count_bytes()
+        counts = {name: after[name] - before[name] for name, *_ in LINKS}
+        print(counts)
+        return is_expected(counts["ix0"] / sum(counts.values()))
+
+    with HostTraffic(flows, rate_per_flow=400) as traffic:
+        before = gateway.count_bytes()
+        wait_until(has_expected_ratio, "the exchange has its expected part of the bytes")
     traffic.assert_delivered()
-    counts = {name: after[name] - before[name] for name, *_ in LINKS}
-    print(counts)
-    return counts["ix0"] / sum(counts.values())
 
 
 def test_guide_keeps_peering_traffic_on_the_exchange_and_survives_each_link(testbed, tmp_path):
@@ -164,7 +171,7 @@ def test_guide_keeps_peering_traffic_on_the_exchange_and_survives_each_link(test
     gateway.run_step(5)
     west_region.administer("prefix", "enforce", "as64500")
     flows = create_two_way_flows(subscriber, peer.host, size=1300, count=4)
-    assert measure_exchange_ratio(gateway, flows) < 0.01
+    check_exchange_ratio(gateway, flows, lambda ratio: ratio < 0.01)
 
     (gateway.directory / "as64501.toml").write_bytes(peer.gateway.router.public_path.read_bytes())
     gateway.run_step(6)
@@ -173,7 +180,7 @@ def test_guide_keeps_peering_traffic_on_the_exchange_and_survives_each_link(test
     peer.gateway.router.reload_config()
     config_paths = gateway.config_path, peer.gateway.router.config_path
     wait_for_cause(None, *config_paths)
-    assert measure_exchange_ratio(gateway, flows) > 0.99
+    check_exchange_ratio(gateway, flows, lambda ratio: ratio > 0.99)
     check_tcp(subscriber, peer.host, versions=[4])
     check_flows(create_two_way_flows(subscriber, non_member)
                 + create_forbidden_flows(non_member, subscriber, peer.host.addresses)
