@@ -46,10 +46,15 @@ distinct classes, which 64 peers would exceed.
 **Each pair of routers has its own exchange key.** With one key for all peers, removing and adding an entry within 1.5 s would
 erase the replay windows and keep the key.
 
-**No hold-down timer.** The plan was to leave a path for 10 s after a timeout or 0.4% loss, doubling to 5 minutes. One stall of a host
-would then move all traffic to transit, and a saturated TCP connection would keep it there. The weight that already moves flows between
-borders does the job: loss halves the flows on the link in each timeout, and they return within 4 s. That is right for loss, and
-[wrong for a full path](#a-full-path).
+**A direct path behaves like one inside a region.** The plan was to leave a path for 10 s after a timeout or 0.4% loss, doubling to 5 minutes. One
+stall of a host would then move all traffic to transit. The first version used the weight that moves flows between borders, and left the path under a rate
+limit. That was [wrong for a full path](#a-full-path). Now a lost packet takes the hierarchy, and the next one goes direct again, with three exceptions:
+
+| Condition | Packets | Why |
+|---|---|---|
+| A lasting overload of the link | The excess takes the hierarchy. | It has capacity of its own. |
+| The same, while the peer's worker is over 75% busy | The excess is dropped. | The hierarchy ends at the same worker, and would displace direct traffic. |
+| Over 15% loss for a second, which no rate limit controls | All take the hierarchy. | Resends would delay many of them. |
 
 **A border lowers the revision in its acknowledgement**, so the leader's rule of settlement is unchanged. The later acknowledgement has
 the flag `is_delayed`, because the leader would otherwise take it as the answer to an update that is still in transfer.
@@ -85,7 +90,7 @@ Two labs with one border per region ran alternately on 12 shared CPUs of a busy 
 of neighbouring regions. Each run sends one way for 3 s. The DPDK peers got a memif link by hand, because `lab peer` connects them by sockets.
 Cells are delivered Mpps, as region / peers.
 
-| Offered | Leaving the path under a limit (built) | Queueing as in a region (tried) |
+| Offered | Leaving the path under a limit (first version) | Queueing as in a region (prototype) |
 |---|---|---|
 | Sockets, 1 Mpps | 0.83 / 1.00, 0.98 / **0.53**, 0.95 / 1.00 | 1.00 / 1.00 three times |
 | Sockets, 2 Mpps, on 8 CPUs | 1.19 / 0.72, 2.00 / 1.18, 1.87 / 1.43 | 1.06 / 0.58, 1.03 / 0.63, 0.90 / 0.43, 1.07 / 0.76, with a load average near 190 |
@@ -96,7 +101,12 @@ packet is the same within the noise, about 0.5 µs on sockets. A limit or a grow
 the limit is the receiver's CPU. On DPDK, 52 to 78% of the packets then passed the borders, and with queueing none did. A hierarchy that is slower than the
 link loses packets, as in the bold run.
 
-The other variant queues on the direct route, and gives the hierarchy only what it would drop, or everything above 15% loss. In the path
-simulation, a burst of 1.5 times the link's capacity for 0.5 s sends 42% through the borders, and 40% of the light traffic of the next 2 s. With
-queueing those are 18% and under 5%. With two routers per member it gains little (45 and 42%, against 44 and 34%), probably because the overflow before
-the limit counts as heavy loss. Neither variant loses a packet there.
+The prototype left the path whenever the loss ratio was above 15%. In the path simulation, twice the link's capacity then sent 33% (one router) and 90% (two) through
+the borders, instead of 50%. A link overflows until its limit starts, and the ratio remembers that for seconds. Requiring a second of loss was not enough: after a
+start at twice the capacity, 93% took the borders, because an unused path keeps its ratio, and its limit expires. The loss now counts only while no limit tracks the queue.
+
+A burst of 1.5 times the capacity for 0.5 s sends 17 to 24% through the borders (first version: 42%). Those are the resends of the overflow, at 4,000 packets/s, where a
+limit starts late. Of the light traffic of the next 2 s, under 5% follows (first version: 40%).
+
+`LossMovesFlowsToTheHierarchyUntilItEnds` tested the weight, at 10% loss. Its successors are `ModerateLossMovesOnlyTheLostPackets` and
+`HeavyLossMovesFlowsToTheHierarchyUntilItEnds`.

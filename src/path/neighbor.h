@@ -116,6 +116,8 @@ class Neighbor {
   ReceiverNonce nonce = kNoNonce;
   /// The own nonce that `Prober::announce_nonce` has sent last.
   ReceiverNonce announced_nonce = kNoNonce;
+  /// For a direct peer: the consecutive polls of `DirectPaths` that have found heavy loss.
+  std::uint8_t lossy_poll_count = 0;
 
  private:
   friend class NeighborTable;

@@ -81,6 +81,7 @@ void RateController::record_sample(const DelaySample& sample, bool has_backlog,
                                    BootTime now) noexcept {
   was_blocked_ |= has_backlog;
   is_waiting_ &= has_backlog;
+  is_peer_busy_ = sample.is_peer_busy;
   if (phase_ == Phase::kCompeting && now >= end_time_ && round_count_ > 0 &&
       capacity_ >= kMinCapacity)
     start_drain(sample.peer_time, now);

@@ -13,12 +13,16 @@ namespace zanmere {
 class RateController {
  public:
   [[nodiscard]] bool is_limited() const noexcept { return phase_ != Phase::kOpen; }
+  /// Returns whether the limit controls the bottleneck's queue.
+  [[nodiscard]] bool is_tracking() const noexcept { return phase_ == Phase::kTracking; }
   /// Returns the cost per second that the bottleneck carries for this channel. Requires a limit.
   [[nodiscard]] double get_capacity() const noexcept { return capacity_; }
   /// Returns the cost of this channel's packets in the bottleneck's queue. Requires a limit.
   [[nodiscard]] double estimate_queued_cost() const noexcept { return capacity_ * queue_delay_; }
   /// Returns how long the two workers are repeatedly kept from running.
   [[nodiscard]] Duration get_stall_duration() const noexcept { return meter_.get_stall_duration(); }
+  /// Returns whether the peer's worker, and so not a link, is probably the bottleneck.
+  [[nodiscard]] bool is_peer_busy() const noexcept { return is_peer_busy_; }
 
   /// Follows each new packet, whether it is sent or not. It may be omitted without a limit.
   void record_offer(std::int64_t cost) noexcept { offered_cost_ += cost; }
@@ -87,6 +91,7 @@ class RateController {
   bool was_blocked_ = false;
   /// The latest `can_send` has returned false, so the next is due at `get_next_send_time`.
   bool is_waiting_ = false;
+  bool is_peer_busy_ = false;
   /// The loss of the latest round, and of how many in a row, has exceeded the path's random loss.
   bool is_lossy_ = false;
   unsigned lossy_round_count_ = 0;

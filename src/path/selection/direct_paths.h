@@ -6,8 +6,8 @@ namespace zanmere {
 
 /// Decides which first transmissions take the link to a direct peer (docs/peering.md).
 ///
-/// The rules never name a direct peer, so every resend takes the hierarchy. A packet goes direct
-/// only if it can leave at once. Nothing therefore waits or is dropped for a direct path.
+/// The rules never name a direct peer, so every resend takes the hierarchy. A full direct path
+/// queues like any other, and `Dispatcher` passes the excess of a full link to the hierarchy.
 class DirectPaths {
  public:
   /// Both arguments must outlive the object.

@@ -212,7 +212,9 @@ bool Dispatcher::try_divert_packet(const BatchContext& context, const Hop& hop,
   if (packet.stamp.has_flag(Stamp::kResent)) packet.stamp.bits |= Stamp::kDiverted;
   const auto has_capacity = [&](const Neighbor& other) {
     const Channel* channel = other.find_usable_channel(packet.stamp.get_lane());
-    return channel != nullptr && !channel->backlog.contains(hop.origin);
+    const Peer& peer = other.get_peer();
+    return channel != nullptr && !channel->backlog.contains(hop.origin) &&
+           (!peer.is_direct() || peer.has_offer(context.now.boot));
   };
   const std::span routers = route.get_routers();
   for (std::size_t offset = 0; offset < std::min(routers.size(), kMaxDivertChoiceCount); ++offset) {
@@ -244,6 +246,12 @@ bool Dispatcher::try_divert_packet(const BatchContext& context, const Hop& hop,
 void Dispatcher::drop_excess(const BatchContext& context, Channel& channel,
                              const StampedPacket& packet) {
   channel.backlog.record_drop(context.now.boot);
+  // The hierarchy avoids a full link to a direct peer, but it leads to the same busy worker.
+  if (channel.neighbor.get_peer().is_direct() && !channel.rate.is_peer_busy()) {
+    Route* route = reroute_packet(context, &channel.neighbor.get_route(), false, packet);
+    if (route != nullptr) dispatch_packet(context, *route, packet);
+    return;
+  }
   if (!is_passing_member_ring(context, channel.neighbor, packet.stamp))
     return drop_packet(context, DropReason::kOverload, packet);
   // A second copy is better than a loss. The highest relay count makes this router deliver it.

@@ -28,6 +28,17 @@ StampedPacket load_stamped_packet(const PooledBytes& bytes) {
   return {packet, stamp, hash_lane(packet, stamp.get_lane())};
 }
 
+/// Returns whether the direct peer `router` may still get a packet for which the rules name
+/// `route`.
+bool may_stay_direct(const BatchContext& context, const NeighborTable& neighbors,
+                     const Neighbor& router, const Route& route, ByteView packet) {
+  if (!router.get_peer().has_offer(context.now.boot)) return false;
+  const AddressTable& addresses = context.table.get_addresses();
+  const Offerer* receiver = addresses.find_direct_receiver(addresses.find_labels(packet));
+  return receiver != nullptr && receiver->owner == router.get_peer().owner &&
+         &neighbors.get_route(receiver->voucher) == &route;
+}
+
 }  // namespace
 
 void Dispatcher::hold_packet(const BatchContext& context, Route& route,
@@ -92,6 +103,8 @@ BootTime Dispatcher::release_backlog(const BatchContext& context, Channel& chann
     Route* current_route =
         reroute_packet(context, &route, route.is_sibling(), packet, is_returning);
     if (current_route == nullptr) continue;
+    if (may_stay_direct(context, neighbors_, router, *current_route, packet.bytes))
+      current_route = &route;
     if (current_route == &route ? needs_sibling_decision(context, packet)
                                 : !route.is_sibling() && !is_returning) {
       if (packet.stamp.has_flag(Stamp::kResent)) packet.stamp.bits |= Stamp::kDiverted;

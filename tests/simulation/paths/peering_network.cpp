@@ -4,10 +4,11 @@
 
 namespace zanmere::simulation {
 
-PeeringNetwork::PeeringNetwork(std::uint64_t random_seed, std::size_t member_router_count)
+PeeringNetwork::PeeringNetwork(std::uint64_t random_seed, std::size_t member_router_count,
+                               std::uint32_t max_worker_count)
     : SignalNetwork(random_seed,
                     {.router_counts = {member_router_count, 3, 3, 3, 3, member_router_count},
-                     .max_worker_count = 3,
+                     .max_worker_count = max_worker_count,
                      .other_member_count = 1},
                     make_handlers) {
   for (const std::size_t stage : {std::size_t{0}, kLastStage}) {

@@ -13,7 +13,8 @@ class PeeringNetwork : public SignalNetwork {
   static constexpr std::size_t kLastStage = kStageCount - 1;
 
   /// Returns once the path is direct.
-  PeeringNetwork(std::uint64_t random_seed, std::size_t member_router_count);
+  PeeringNetwork(std::uint64_t random_seed, std::size_t member_router_count,
+                 std::uint32_t max_worker_count = 3);
 
   /// Returns the routers of the first or the last member.
   [[nodiscard]] std::vector<PathRouter*> list_routers(std::size_t stage);

@@ -9,9 +9,14 @@
 namespace zanmere::simulation {
 namespace {
 
+constexpr int kCapacity = 4000;
+
 /// The parameter is the number of routers of each member.
 class PeeringTest : public testing::TestWithParam<std::size_t> {
  protected:
+  explicit PeeringTest(std::uint32_t max_worker_count = 3)
+      : network_(take_random_seed(), GetParam(), max_worker_count) {}
+
   /// Returns the part of the packets of `duration` that has passed the four borders.
   double measure_border_ratio(Duration duration = 1s) {
     network_.scheduler.run_for(100ms);
@@ -22,15 +27,42 @@ class PeeringTest : public testing::TestWithParam<std::size_t> {
     return (network_.count_border_packets() - border_count) / 4.0 /
            (network_.packets.size() - packet_count);
   }
+  /// Gives the links from `first_` to the peer's routers `kCapacity` in all.
+  void limit_links() {
+    const std::vector receivers = network_.list_routers(PeeringNetwork::kLastStage);
+    for (const PathRouter* receiver : receivers)
+      network_.set_link(first_, *receiver, {.capacity = 1.0 * kCapacity / receivers.size()});
+  }
+  /// Sends from `first_`, and returns the part of the packets that has passed the four borders.
+  double measure_load(Duration duration, int rate_pps, bool is_peer_busy = false) {
+    const std::uint64_t border_count = network_.count_border_packets();
+    const Duration interval = Duration(1s) / rate_pps;
+    for (auto count = duration / interval; count > 0; --count) {
+      network_.send_packet(first_, last_, 2 * network_.scheduler.draw_number(256),
+                           LinkedNetwork::kPacketSize);
+      network_.scheduler.run_for(interval);
+      for (PathRouter* router : network_.list_routers(PeeringNetwork::kLastStage)) {
+        const BootTime now = network_.read_clock(*router).boot;
+        if (is_peer_busy) router->counters.utilization.record_busy_interval(now - interval, now);
+      }
+    }
+    return (network_.count_border_packets() - border_count) / 4.0 / (duration / interval);
+  }
   void drop_datagrams(const std::function<bool(const Transmission&)>& is_lost) {
     network_.faults.emplace_back([=](Transmission& sent) {
       if (is_lost(sent)) sent.delays.clear();
     });
   }
 
-  PeeringNetwork network_{take_random_seed(), GetParam()};
+  PeeringNetwork network_;
   PathRouter& first_ = network_.get_router(0, 0);
   PathRouter& last_ = network_.get_router(PeeringNetwork::kLastStage, 0);
+};
+
+/// With several workers, a channel can have too few of the test's packets to get a rate limit.
+class OneWorkerPeeringTest : public PeeringTest {
+ protected:
+  OneWorkerPeeringTest() : PeeringTest(1) {}
 };
 
 TEST_P(PeeringTest, NoPacketPassesABorderAcrossRotations) {
@@ -76,10 +108,19 @@ TEST_P(PeeringTest, NoResendTakesTheDirectLink) {
   EXPECT_EQ(resend_count, 0);
 }
 
-TEST_P(PeeringTest, LossMovesFlowsToTheHierarchyUntilItEnds) {
+TEST_P(PeeringTest, ModerateLossMovesOnlyTheLostPackets) {
   drop_datagrams([&](const Transmission& sent) {
     return PeeringNetwork::is_direct(sent) && sent.datagram.has_packets() &&
-           network_.scheduler.draw_boolean(10);
+           network_.scheduler.draw_boolean(5);
+  });
+  EXPECT_NEAR(measure_border_ratio(4s), 0.05, 0.03);
+  EXPECT_EQ(network_.describe_losses(), "");
+}
+
+TEST_P(PeeringTest, HeavyLossMovesFlowsToTheHierarchyUntilItEnds) {
+  drop_datagrams([&](const Transmission& sent) {
+    return PeeringNetwork::is_direct(sent) && sent.datagram.has_packets() &&
+           network_.scheduler.draw_boolean(30);
   });
   network_.exchange_packets(2s);
   // Successive losses can also make the peer unreachable for a moment.
@@ -89,8 +130,7 @@ TEST_P(PeeringTest, LossMovesFlowsToTheHierarchyUntilItEnds) {
     paths.insert(network_.describe_path(first_));
   }
   EXPECT_GT(paths.count("lossy"), 0);
-  EXPECT_EQ(paths.count("direct"), 0);
-  EXPECT_GT(measure_border_ratio(), 0.4);
+  EXPECT_GT(measure_border_ratio(10s), 0.6);
   network_.faults.pop_back();
   EXPECT_EQ(network_.describe_losses(), "");
   EXPECT_EQ(measure_border_ratio(), 0);
@@ -105,6 +145,54 @@ TEST_P(PeeringTest, LargePacketsPassANarrowLink) {
     network_.send_packet(first_, last_, 2 * (index % 64), 1400);
     network_.scheduler.run_for(1ms);
   }
+  EXPECT_EQ(network_.describe_losses(), "");
+}
+
+TEST_P(OneWorkerPeeringTest, FullLinkKeepsABurstAndPassesOnOnlyALastingExcess) {
+  limit_links();
+  EXPECT_EQ(measure_load(1s, kCapacity / 2), 0);
+  // Only the packets that the link has lost before the limit take the hierarchy.
+  EXPECT_LT(measure_load(500ms, kCapacity * 3 / 2), 1.0 / 3);
+  EXPECT_LT(measure_load(2s, kCapacity / 2), 0.05);
+  EXPECT_LE(network_.count_border_packets(),
+            4 * network_.sum_counters(&ForwardingCounters::resent_count));
+  std::ignore = measure_load(3s, 2 * kCapacity);
+  EXPECT_NEAR(measure_load(2s, 2 * kCapacity), 0.5, 0.1);
+  EXPECT_EQ(network_.describe_path(first_), "lossy");
+  EXPECT_EQ(network_.describe_losses(), "");
+}
+
+TEST_P(OneWorkerPeeringTest, ExcessForABusyRouterAvoidsTheHierarchy) {
+  limit_links();
+  std::ignore = measure_load(3s, 2 * kCapacity, /*is_peer_busy=*/true);
+  EXPECT_LT(measure_load(2s, 2 * kCapacity, /*is_peer_busy=*/true), 0.05);
+  EXPECT_EQ(network_.describe_path(first_), "direct");
+  EXPECT_GT(network_.sum_drop_counts(), 0);
+}
+
+TEST_P(PeeringTest, CutOfAFullLinkLosesNoQueuedPacket) {
+  limit_links();
+  std::ignore = measure_load(800ms, 2 * kCapacity);
+  drop_datagrams(PeeringNetwork::is_direct);
+  EXPECT_GT(measure_load(1s, 2 * kCapacity), 0.9);
+  EXPECT_EQ(network_.describe_losses(), "");
+}
+
+TEST_P(PeeringTest, BacklogTakesNoPathWhoseOfferHasEnded) {
+  limit_links();
+  std::size_t late_count = 0;
+  network_.faults.emplace_back([&](const Transmission& sent) {
+    if (&sent.sender != &first_ || !PeeringNetwork::is_direct(sent)) return;
+    const Peer* peer = first_.snapshot.table->find_peer(
+        Side::kUpper, derive_direct_router_id(sent.receiver.inputs.signing_key));
+    late_count += sent.datagram.has_packets() && !peer->has_offer(network_.read_clock(first_).boot);
+  });
+  // The offer of `last_` ends first, and stays in the table of `first_`.
+  network_.stop_control_thread(last_);
+  std::ignore = measure_load(1500ms, 2 * kCapacity);
+  network_.stop_control_thread(first_);
+  std::ignore = measure_load(3s, 2 * kCapacity);
+  EXPECT_EQ(late_count, 0);
   EXPECT_EQ(network_.describe_losses(), "");
 }
 
@@ -174,6 +262,7 @@ TEST_P(PeeringTest, RestartedRouterResumes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RouterCounts, PeeringTest, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(RouterCounts, OneWorkerPeeringTest, testing::Values(1, 2));
 
 TEST(PeeringRouterTest, SiblingKeepsThePathOfAFailedRouter) {
   PeeringNetwork network(take_random_seed(), 2);
