@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "ledger/addresses/disconnection.h"
 #include "ledger/addresses/passing_routers.h"
 #include "unit/ledger/ledger_fixture.h"
@@ -134,18 +136,20 @@ struct LostRangesTest : testing::Test {
     return alliance.ledger.state.find_participant(member)->routers[0];
   }
 
+  void advance_alliance(TestAlliance& alliance) {
+    RecordObservations observations;
+    for (const Transition& transition : alliance.ledger.state.transitions)
+      observations.elapsed_transitions.push_back(transition.get_key());
+    observations.switch_time = WallTime(std::chrono::hours(1));
+    apply_command(alliance.ledger, observations);
+    alliance.settle_revision();
+    if (root.ledger.state.find_participant(alliance.ledger.state.name) != nullptr)
+      alliance.synchronize_with(root);
+  }
+
   void settle_federation() {
     for (int count = 0; count < 12; ++count) {
-      for (TestAlliance* alliance : {&root, &west, &east}) {
-        RecordObservations observations;
-        for (const Transition& transition : alliance->ledger.state.transitions)
-          observations.elapsed_transitions.push_back(transition.get_key());
-        observations.switch_time = WallTime(std::chrono::hours(1));
-        apply_command(alliance->ledger, observations);
-        alliance->settle_revision();
-        if (root.ledger.state.find_participant(alliance->ledger.state.name) != nullptr)
-          alliance->synchronize_with(root);
-      }
+      for (TestAlliance* alliance : {&root, &west, &east}) advance_alliance(*alliance);
     }
   }
 
@@ -271,6 +275,61 @@ TEST_F(LostRangesTest, ChildBlocksNoAddressThatItHasNeverHeld) {
 
   EXPECT_EQ(root.ledger.state.find_participant("west")->reported_unenforceable,
             RangeSet(parse_prefix("10.1.0.0/16")));
+}
+
+/// Returns a change of any kind that can affect the holder or the stage of 10.1.1.0/24.
+Change make_random_change(const AllianceState& state, std::mt19937& generator) {
+  const auto select_value = [&](const auto& values) { return values[generator() % values.size()]; };
+  const char* text = select_value(std::array{"10.1.1.0/24", "10.1.1.0/24", "10.1.1.0/25",
+                                             "10.1.0.0/22", "10.1.0.0/16", "10.0.0.0/8"});
+  const Prefix prefix = parse_prefix(text);
+  const AdditionOptions options{.is_trial = generator() % 2 == 0};
+  const std::string new_name = select_value(std::array{"new", "member"});
+  const std::string name =
+      state.participants.empty() ? new_name : select_value(state.participants).name;
+  switch (generator() % 12) {
+    case 0:
+      return AddParticipant{new_name, {prefix}, {}, {}, options};
+    case 1:
+      return generator() % 2 == 0 ? Change(RemoveParticipant{name}) : RevokeRouter{"member"};
+    case 2:
+      return ReleasePrefix{prefix};
+    case 3:
+      return SetStage{name, {}, Stage::kEnforced};
+    case 4:
+      return SetStage{
+          std::nullopt, {prefix}, select_value(std::array{Stage::kEnforced, Stage::kTrial})};
+    default:
+      constexpr int kActionCount = static_cast<int>(PrefixAction::kPassNatively) + 1;
+      return UpdatePrefixes{
+          name, static_cast<PrefixAction>(generator() % kActionCount), {prefix}, options};
+  }
+}
+
+TEST_F(LostRangesTest, NoSequenceOfChangesEnforcesAnAddressOfACutOffRouter) {
+  const std::array initial_alliances{root, west, east};
+  for (unsigned seed = 0; seed < 40; ++seed) {
+    std::tie(root, west, east) = std::tuple_cat(initial_alliances);
+    std::mt19937 generator(seed);
+    std::string history;
+    for (int step = 0; step < 60; ++step) {
+      TestAlliance& alliance = *std::array{&root, &west, &east}[generator() % 3];
+      if (generator() % 10 == 0) {
+        settle_federation();
+        history += " | settle";
+      } else if (generator() % 4 == 0) {
+        advance_alliance(alliance);
+        history += " | advance " + alliance.ledger.state.name;
+      } else {
+        const Change change = make_random_change(alliance.ledger.state, generator);
+        if (alliance.submit_change(change).refusal) continue;
+        history += fmt::format(" | {}: {}", alliance.ledger.state.name, describe_changes({change}));
+      }
+      const AllianceState& state = alliance.ledger.state;
+      ASSERT_FALSE((state.protected_ranges - state.stages.unenforced).overlaps(RangeSet(prefix)))
+          << "seed=" << seed << history;
+    }
+  }
 }
 
 TEST_F(PassingRouterTest, RecordBeyondTheLimitStillCoversItsAddresses) {
