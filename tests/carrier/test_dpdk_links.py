@@ -138,6 +138,21 @@ def test_af_xdp_interface_with_too_many_queues_is_refused(testbed):
     router.kill()
 
 
+def test_af_xdp_interface_that_would_open_the_host_is_refused(testbed):
+    sites = {sysctl: testbed.add_site(name, testbed.east)
+             for name, sysctl in (("alpha", "net.ipv4.conf.outside.rp_filter=0"),
+                                  ("beta", "net.ipv6.conf.outside.disable_ipv6=0"))}
+    alliance = testbed.create_alliance("federation", testbed.west)
+
+    for sysctl, site in sites.items():
+        router = site.gateway.router
+        router.host.run("sysctl", sysctl)
+        site.start_routers(alliance)
+
+        wait_for_log(router, "would reach host_device through the interface outside")
+        router.kill()
+
+
 @pytest.mark.parametrize("mtu", [2000, 3000])
 def test_af_xdp_passes_frames_up_to_the_mtu(testbed, mtu):
     site = testbed.add_site("alpha", testbed.east)

@@ -104,6 +104,7 @@ def test_host_device_address_that_is_enforced_while_the_router_is_down_is_valida
     wait_for_deliveries(non_member, router.host, count=5)
     router.kill()
     alliance.administer("prefix", "add", beta.name, beta.gateway.uplink.networks[4])
+    check_spoofing(non_member, alpha.host.addresses[4], router.host)
     add_filter(testbed.west.host, "forward",
                *(f"ip {field} {router.host.addresses[4]} ip protocol tcp drop"
                  for field in ("saddr", "daddr")))

@@ -6,7 +6,7 @@ DEVICE_INDICES = itertools.count()
 
 
 def prepare_veth_end(host, name):
-    host.run("sysctl", f"net.ipv6.conf.{name}.disable_ipv6=1")
+    host.run("sysctl", f"net.ipv4.conf.{name}.rp_filter=1", f"net.ipv6.conf.{name}.disable_ipv6=1")
     host.run("ip", "link", "set", name, "up")
     return f"net_af_xdp{next(DEVICE_INDICES)},iface={name}"
 

@@ -20,6 +20,8 @@ struct DeviceConfig {
   std::uint16_t mtu = ETH_DATA_LEN;
   bool is_promiscuous = false;
   bool should_offload_udp_checksum = false;
+  /// The device leads to a member's upstream, and the host has addresses on a `host_device`.
+  bool guards_host = false;
   /// If set, `queue_count` is the worker count, and flow rules should select the queues of the
   /// tagged datagrams for this endpoint.
   std::optional<Endpoint> steered_endpoint;

@@ -6,7 +6,9 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <fstream>
 
+#include "base/error.h"
 #include "packet_io/dpdk/af_xdp.h"
 #include "packet_io/dpdk/device_arguments.h"
 #include "packet_io/dpdk/environment.h"
@@ -39,6 +41,26 @@ std::vector<std::string> list_specifications(const DeviceConfig& config) {
   return bind_all_queues(config.specification, get_max_queue_count(config));
 }
 
+/// Throws `InputError` if the kernel would accept IP packets on the interface with `index`, which
+/// may be 0. It gets them while the router is not running, and would deliver spoofed ones to the
+/// addresses of `host_device`. A reverse path filter passes nothing on a link without an address.
+void validate_kernel_interface(unsigned index) {
+  std::array<char, IF_NAMESIZE> name{};
+  if (if_indextoname(index, name.data()) == nullptr) return;
+  const auto is_zero = [](int version, const char* link, const char* key) {
+    return std::ifstream(fmt::format("/proc/sys/net/ipv{}/conf/{}/{}", version, link, key)).get() ==
+           '0';
+  };
+  if ((is_zero(4, name.data(), "rp_filter") && is_zero(4, "all", "rp_filter")) ||
+      is_zero(6, name.data(), "disable_ipv6")) {
+    throw InputError(
+        "spoofed packets would reach host_device through the interface {0} while the router is not "
+        "running; set the sysctls net/ipv4/conf/{0}/rp_filter=1 and "
+        "net/ipv6/conf/{0}/disable_ipv6=1",
+        name.data());
+  }
+}
+
 }  // namespace
 
 std::size_t EthernetDevice::count_queue_buffers(const DeviceConfig& config) {
@@ -68,6 +90,8 @@ EthernetDevice::EthernetDevice(const DeviceConfig& config, const BufferPool& poo
   }
   check_call(rte_eth_dev_get_port_by_name(name_.c_str(), &port_id_), "find");
   const rte_eth_dev_info info = read_information();
+  if (config.guards_host && (is_card_ || is_af_xdp_device(config.specification)))
+    validate_kernel_interface(info.if_index);
   if (!is_card_ && if_indextoname(info.if_index, kernel_name_.data()) != nullptr) {
     kernel_index_ = info.if_index;
   }

@@ -16,6 +16,8 @@ constexpr std::uint16_t kHostDescriptorCount = 256;
 std::vector<DeviceConfig> list_devices(const DpdkConfig& config, const Endpoint& outside,
                                        std::uint16_t worker_count) {
   std::vector<DeviceConfig> devices;
+  const bool has_host_device = std::ranges::any_of(
+      config.links, [](const LinkConfig& link) { return !link.host_device.empty(); });
   for (const LinkConfig& link : config.links) {
     const DeviceConfig device{
         .queue_count =
@@ -27,6 +29,8 @@ std::vector<DeviceConfig> list_devices(const DpdkConfig& config, const Endpoint&
     for (const auto& interface : {link.outside, link.inside}) {
       if (!interface) continue;
       devices.emplace_back(device).specification = interface->device;
+      devices.back().guards_host =
+          has_host_device && link.inside && interface->device != link.inside->device;
       if (!interface->routes.empty() && device.queue_count == worker_count)
         devices.back().steered_endpoint = outside;
     }
