@@ -152,6 +152,7 @@ bench-tun: build setup-test
 	@scripts/install-packages.sh scripts/packages-bench-tun.txt
 	bench/tun-throughput.sh
 	PYTHONPATH=tests $(PYTHON) -m bench.tun_rate
+	PYTHONPATH=tests $(PYTHON) -m bench.gateway_ratios $(if $(DATA),--data "$(DATA)")
 
 clean:
 	rm -rf build

@@ -1,8 +1,7 @@
-"""Measures the packet rates of a TUN gateway, on the carrier testbed. Needs root.
+"""Measures the packet rate between two TUN gateways, on the carrier testbed. Needs root.
 
 A veth link runs the receiver's kernel on the sender's CPU. The host at the far end of the gateway's
-link therefore counts and drops each packet as it arrives. A non-member's packet never leaves that
-CPU, so its rate includes the generator, and is compared with that of a plain Linux router.
+link therefore counts and drops each packet as it arrives.
 """
 
 import argparse
@@ -18,9 +17,9 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from carrier.gateways import Gateway, TunGateway
+from carrier.gateways import TunGateway
 from carrier.host_traffic import UDP_PORT, open_sender
-from carrier.network import Interface, enable_forwarding
+from carrier.network import Interface
 from carrier.testbed import CarrierTestbed
 from support.namespaces import enter_private_namespaces
 
@@ -29,7 +28,6 @@ UDP_SEGMENT = 103
 PAYLOAD_SIZE = 36
 BURST_SIZE = 64
 MAX_GENERATOR_RATE = 160_000
-UNLIMITED_RATE = 1e9
 FLOWS_PER_GENERATOR = 100
 MAX_LOSS_RATIO = 1e-4
 MIN_OVERLOAD_LOSS_RATIO = 0.05
@@ -68,12 +66,11 @@ def read_arrival_count(sink: Interface) -> int:
     return int(count)
 
 
-def send_packets(source: Interface, sink: Interface, rate: float, duration_s: int,
-                 generator_count: int = 0) -> Result:
+def send_packets(source: Interface, sink: Interface, rate: float, duration_s: int) -> Result:
     sink.host.run("nft", f"""table netdev sink {{ chain ingress {{
         type filter hook ingress device {sink.name} priority 0; udp dport {UDP_PORT} counter drop
     }}; }}""")
-    generator_count = generator_count or math.ceil(rate / MAX_GENERATOR_RATE)
+    generator_count = math.ceil(rate / MAX_GENERATOR_RATE)
     with ProcessPoolExecutor(generator_count) as executor:
         generators = [executor.submit(run_generator, source, sink, rate / generator_count,
                                       duration_s) for _ in range(generator_count)]
@@ -106,27 +103,9 @@ def find_rate(source: Interface, sink: Interface, saturation: float) -> float:
     return best_rate
 
 
-def measure_kernel_rate(source: Interface, sink: Interface) -> float:
-    """Returns the rate of one generator that never waits."""
-    result = send_packets(source, sink, UNLIMITED_RATE, SATURATION_DURATION_S, generator_count=1)
-    if result.loss_ratio >= MAX_LOSS_RATIO:
-        raise RuntimeError(f"the kernel has lost packets: {result}")
-    return result.delivered_rate
-
-
-def compare_kernel_rates(gateway: Gateway, plain_router: Gateway, run_count: int) -> None:
-    for name, step in ("member to non-member", 1), ("non-member to member", -1):
-        pairs = [[measure_kernel_rate(*(host.downlink.peer, host.uplink.peer)[::step])
-                  for host in (gateway, plain_router)] for _ in range(run_count)]
-        ratios = [rate / plain_rate for rate, plain_rate in pairs]
-        print(f"{name}: {statistics.median(rate for rate, _ in pairs) / 1e6:.3f} Mpps, "
-              f"{statistics.median(ratios):.2f} of a plain router, worst {min(ratios):.2f}",
-              flush=True)
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--runs", type=int, default=5, help="saturation runs for each path")
+    parser.add_argument("--runs", type=int, default=5, help="saturation runs")
     parser.add_argument("--workers", type=int, default=1, help="workers of each router")
     parser.add_argument("--quick", action="store_true", help="measure only the saturation")
     arguments = parser.parse_args()
@@ -143,10 +122,7 @@ def main() -> None:
         line += f", worst {min(rates) / 1e6:.3f}"
         if not arguments.quick:
             line += f", rate {find_rate(first, second, saturation) / 1e6:.3f}"
-        print(line, flush=True)
-        plain_router = testbed.add_site("plain", testbed.west).gateway
-        enable_forwarding(plain_router.host)
-        compare_kernel_rates(pair.alpha.gateway, plain_router, arguments.runs)
+        print(line)
 
 
 if __name__ == "__main__":
