@@ -32,8 +32,10 @@ LinkRole find_role(const Settings& settings, const std::string& name) {
 std::map<int, bpf::LinkEntry> make_link_entries(const Settings& settings, const Links& links) {
   std::map<int, bpf::LinkEntry> entries;
   for (const auto& [name, link] : links) {
-    entries[link.index] = {static_cast<__u32>(link.index), find_role(settings, name),
-                           link.is_ethernet, link.is_bridge};
+    entries[link.index] = {
+        static_cast<__u32>(link.index),
+        link.is_intermediate ? LinkRole::kIntermediate : find_role(settings, name),
+        link.is_ethernet, link.is_bridge};
     std::ranges::copy(link.mac_address, entries[link.index].mac_address);
   }
   for (const auto& [name, link] : links) {
@@ -173,11 +175,12 @@ void configure_maps(NetlinkSocket& socket, const Programs& programs, const Setti
 }
 
 std::string attach_programs(NetlinkSocket& socket, const Programs& programs,
-                            const Settings& settings, const Links& links, Changes& changes) {
+                            const Settings& settings, const Links& links,
+                            const std::function<void(bool)>& report_change) {
   const auto attach = [&](const std::string& link, Hook hook, const std::string& name) {
     if (attach_program(socket, links.at(link).index, hook,
                        {programs.get_program(name), programs.get_ids().programs.at(name)}))
-      changes.insert("the BPF programs of the links");
+      report_change(find_role(settings, link) != LinkRole::kUnlisted);
   };
   for (const char* device : {kInsideDevice, kUpstreamDevice})
     attach(device, Hook::kIngress, "zanmere_resume");

@@ -24,9 +24,10 @@ void configure_maps(NetlinkSocket& socket, const Programs& programs, const Setti
                     const DeliveryLinks& delivery_links);
 
 /// Gives every link the programs of its role. Returns why a listed link has refused them, or an
-/// empty string. Throws `std::system_error` if a device has.
+/// empty string. Throws `std::system_error` if a device has. `report_change(is_listed)` follows
+/// each attachment.
 [[nodiscard]] std::string attach_programs(NetlinkSocket& socket, const Programs& programs,
                                           const Settings& settings, const Links& links,
-                                          Changes& changes);
+                                          const std::function<void(bool)>& report_change);
 
 }  // namespace zanmere::gateway

@@ -45,6 +45,9 @@ table {ip} zanmere {{
     meta mark & {mask} == {tagged_mark} {clear_mark} goto clamp_segment_size
     meta mark & {mask} == {route_lookup_mark} goto look_up_route
     iif "lo" accept
+    # These packets pass the chain for the second time.
+    meta iifkind "vrf" accept
+    meta ipsec exists fib daddr type local accept
     iifname != {listed_links} fib daddr . iif type {host_types} accept
     counter name unchecked drop
   }}

@@ -73,7 +73,7 @@ void Host::prepare_programs(Settings& settings) {
   settings.programs = programs_->get_ids();
 }
 
-HostStatus Host::apply_settings(bool ignores_route_copies) {
+HostStatus Host::apply_settings(bool ignores_route_copies, std::span<const Address> destinations) {
   Settings settings = store_.load_settings();
   if (settings.inside_links.empty()) {
     set_forwarding_blocked(true, changes_);
@@ -86,6 +86,9 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
 
   Links links = list_links(route_socket_);
   const auto [min_mtu, max_mtu] = find_upstream_mtus(settings, links);
+  for (const char* device : {kInsideDevice, kUpstreamDevice}) {
+    if (!links.contains(device) || !links.at(device).is_up) report_damage_();
+  }
   configure_devices(route_socket_, links, settings.user_id, max_mtu);
   SysctlEditor sysctls(links, settings, store_, changes_);
   sysctls.keep_router_advertisements();
@@ -100,7 +103,10 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   if (!settings.is_converted) remove_previous_routing(route_socket_, links, changes_);
   // The tables close a link that has refused its program, and must not precede any other program.
   const std::string link_fault =
-      attach_programs(route_socket_, *programs_, settings, links, changes_);
+      attach_programs(route_socket_, *programs_, settings, links, [&](bool is_listed) {
+        changes_.insert("the BPF programs of the links");
+        if (is_listed) report_damage_();
+      });
   firewall_.load_tables(format_tables(settings, min_mtu));
   for (const auto& [counter_name, reason] :
        {std::pair("unchecked", DropReason::kNoRoute), {"unrouted", DropReason::kSourceNotOwned}}) {
@@ -119,8 +125,9 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
 
   HostStatus status{
       find_link_fault(settings, links),
-      settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0,
-      survey_routes(route_socket_, settings, links, ignores_route_copies)};
+      settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0};
+  survey_routes(route_socket_, settings, links, delivery_links, ignores_route_copies, destinations,
+                status);
   for (const auto& [name, link] : links) {
     if (link.index == delivery_links[0]) sysctls.relax_reverse_path_filter(name);
     if (!settings.upstream_links.contains(name)) continue;

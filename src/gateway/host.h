@@ -8,7 +8,10 @@ namespace zanmere::gateway {
 /// lock of `store`, and throw `std::runtime_error` if the kernel refuses a change.
 class Host {
  public:
-  explicit Host(SettingsStore& store) : store_(store) {}
+  /// It calls `report_damage` before a repair without which the host loses transit packets.
+  explicit Host(
+      SettingsStore& store, std::function<void()> report_damage = [] {})
+      : store_(store), report_damage_(std::move(report_damage)) {}
 
   /// Loads the programs unless they are loaded, and stores their identifiers in `settings`. It
   /// throws `InputError` if converting the set-up of release 0.4.0 would disable a rule of the
@@ -16,8 +19,9 @@ class Host {
   void prepare_programs(Settings& settings);
 
   /// Changes whatever differs from the stored settings. No step lets a packet pass without
-  /// validation that could not before. `ignores_route_copies` is for `survey_routes`.
-  HostStatus apply_settings(bool ignores_route_copies = false);
+  /// validation that could not before. The arguments are for `survey_routes`.
+  HostStatus apply_settings(bool ignores_route_copies = false,
+                            std::span<const Address> destinations = {});
 
   /// Removes the programs, and leaves the host closed until a set-up command runs.
   void suspend_settings();
@@ -36,6 +40,7 @@ class Host {
   void wait_for_router(Links& links);
 
   SettingsStore& store_;
+  std::function<void()> report_damage_;
   Changes changes_;
   NetlinkSocket route_socket_{NETLINK_ROUTE, &changes_};
   Firewall firewall_{changes_};

@@ -30,6 +30,8 @@ struct RouterReport {
   std::set<Address> own_upstream_addresses;
   /// Whether another router can take over the member's traffic if this one stops.
   bool has_siblings = false;
+  /// Whether it has `customer_prefixes`, which a member behind an inside link needs.
+  bool has_customers = false;
   /// The hosts that the router must still reach while it is withdrawn from routing.
   std::set<Address> replica_addresses;
   std::set<Address> peer_addresses;
@@ -44,7 +46,7 @@ struct RouterReport {
   bool operator==(const RouterReport&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterReport, user_id, udp_endpoints,
-                                                own_upstream_addresses, has_siblings,
+                                                own_upstream_addresses, has_siblings, has_customers,
                                                 replica_addresses, peer_addresses, peer_ports,
                                                 sample_addresses, destinations)
 

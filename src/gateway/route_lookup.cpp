@@ -3,7 +3,6 @@
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 
-#include "gateway/data_path.h"
 #include "net/icmp_error.h"
 
 namespace zanmere::gateway {
@@ -111,36 +110,26 @@ std::vector<NetlinkMessage> find_routes(NetlinkSocket& socket, const std::set<Ad
   return routes;
 }
 
-RouteSurvey survey_routes(NetlinkSocket& socket, const Settings& settings, const Links& links,
-                          bool ignores_copies) {
-  const std::set<int> inside_indices = find_link_indices(links, settings.inside_links);
-  const DeliveryLinks delivery_links = select_delivery_links(socket, settings, links);
-  RouteSurvey survey;
+void survey_routes(NetlinkSocket& socket, const Settings& settings, const Links& links,
+                   const DeliveryLinks& delivery_links, bool ignores_copies,
+                   std::span<const Address> destinations, HostStatus& status) {
+  std::set<int> indices = find_link_indices(links, settings.inside_links);
   for (const Address& address : settings.router.sample_addresses) {
-    RouteCounts& counts = survey[static_cast<std::size_t>(address.family)];
+    RouteCounts& counts = status.routes[static_cast<std::size_t>(address.family)];
     ++counts.sample_count;
     try {
       const NetlinkMessage route = find_delivery_route(socket, delivery_links, address);
       if (route.parse_payload<rtmsg>().first.rtm_type != RTN_UNICAST) continue;
       const bool is_inside =
-          uses_links(route, inside_indices) && !(ignores_copies && is_route_copy(route));
+          uses_links(route, indices) && !(ignores_copies && is_route_copy(route));
       ++(is_inside ? counts.inside_count : counts.unrouted_count);
     } catch (const std::system_error& error) {
       // A route that discards packets gives another error number.
       counts.unrouted_count += error.code() == std::errc::network_unreachable;
     }
   }
-  return survey;
-}
-
-DestinationRoutes survey_destinations(const Settings& settings,
-                                      std::span<const Address> destinations) {
-  NetlinkSocket socket(NETLINK_ROUTE);
-  const Links links = list_links(socket);
-  std::set<int> indices = find_link_indices(links, settings.inside_links);
   indices.merge(find_link_indices(links, settings.interior_links));
-  const DeliveryLinks delivery_links = select_delivery_links(socket, settings, links);
-  DestinationRoutes routes;
+  DestinationRoutes& routes = status.destination_routes;
   for (const Address& address : destinations) {
     try {
       const NetlinkMessage route = find_delivery_route(socket, delivery_links, address);
@@ -151,7 +140,6 @@ DestinationRoutes survey_destinations(const Settings& settings,
       routes.emplace_back(address, error.code() == std::errc::cross_device_link);
     }
   }
-  return routes;
 }
 
 }  // namespace zanmere::gateway

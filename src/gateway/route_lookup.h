@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/links.h"
+#include "gateway/data_path.h"
 
 // Reads the host's own routes.
 
@@ -23,13 +23,11 @@ constexpr std::uint32_t kCopyMetric = 4'290'007'301;
 [[nodiscard]] std::vector<NetlinkMessage> find_routes(NetlinkSocket& socket,
                                                       const std::set<Address>& addresses);
 
-/// Returns where the host sends delivered packets for `RouterReport::sample_addresses`. With
-/// `ignores_copies`, an address whose route is a copy counts as unrouted.
-[[nodiscard]] RouteSurvey survey_routes(NetlinkSocket& socket, const Settings& settings,
-                                        const Links& links, bool ignores_copies);
-
-/// Returns whether delivered packets for each of `destinations` stay in the member's network.
-[[nodiscard]] DestinationRoutes survey_destinations(const Settings& settings,
-                                                    std::span<const Address> destinations);
+/// Stores in `status` where the host sends delivered packets for `RouterReport::sample_addresses`
+/// and for `destinations`. With `ignores_copies`, a sample whose route is a copy counts as
+/// unrouted.
+void survey_routes(NetlinkSocket& socket, const Settings& settings, const Links& links,
+                   const DeliveryLinks& delivery_links, bool ignores_copies,
+                   std::span<const Address> destinations, HostStatus& status);
 
 }  // namespace zanmere::gateway

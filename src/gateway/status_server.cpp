@@ -39,6 +39,11 @@ void StatusServer::publish_status(const HostStatus& status,
   status_.layout_version = bpf::kLayoutVersion;
 }
 
+void StatusServer::publish_fault(const std::string& fault) {
+  const std::lock_guard lock(mutex_);
+  status_.fault = fault;
+}
+
 void StatusServer::serve_requests(const std::stop_token& stop_token) {
   for (pollfd input{socket_.get_descriptor(), POLLIN}; !stop_token.stop_requested();) {
     poll(&input, 1, kPollTimeoutMs);

@@ -35,6 +35,8 @@ class StatusServer {
   /// sessions while the router has failed. They may be null.
   void publish_status(const HostStatus& status, std::shared_ptr<const Programs> programs,
                       bool may_block_sessions);
+  /// Replaces the fault of that reply.
+  void publish_fault(const std::string& fault);
 
  private:
   void serve_requests(const std::stop_token& stop_token);

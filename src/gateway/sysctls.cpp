@@ -77,7 +77,8 @@ SysctlEditor::SysctlEditor(const Links& links, Settings& settings, SettingsStore
 }
 
 void SysctlEditor::relax_reverse_path_filter(const std::string& delivery_link) {
-  if (settings_.upstream_links.size() > 1 && read_effective_value(delivery_link, "rp_filter") == 1)
+  if ((settings_.upstream_links.size() > 1 || settings_.router.has_customers) &&
+      read_effective_value(delivery_link, "rp_filter") == 1)
     set_value(make_name(4, delivery_link, "rp_filter"), 2);
 }
 

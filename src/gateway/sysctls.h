@@ -18,8 +18,8 @@ class SysctlEditor {
  public:
   SysctlEditor(const Links& links, Settings& settings, SettingsStore& store, Changes& changes);
 
-  /// Packets from all members enter on one link for each IP version. On a host with several
-  /// upstream links, a strict reverse path filter of that link therefore becomes a loose one.
+  /// Packets from all members enter on one link for each IP version. If the route to a member
+  /// can use another link, a strict reverse path filter of that link therefore becomes loose.
   void relax_reverse_path_filter(const std::string& delivery_link);
   /// Restores the values that only release 0.4.0 needs.
   void restore_previous_values();

@@ -13,7 +13,6 @@
 #include <thread>
 
 #include "gateway/host.h"
-#include "gateway/route_lookup.h"
 #include "gateway/status_server.h"
 #include "gateway/withdrawal.h"
 #include "platform/clock.h"
@@ -35,7 +34,7 @@ class Watcher {
  public:
   explicit Watcher(SettingsStore& store)
       : store_(store),
-        host_(store),
+        host_(store, [this] { server_.publish_fault("the watcher is restoring the set-up"); }),
         server_(store.load_settings().routing_state == RoutingState::kWithdrawn
                     ? RoutingRequest::kWithdrawFailed
                     : RoutingRequest::kAnnounce) {}
@@ -58,12 +57,9 @@ class Watcher {
     run_step([&] { store_report(router.report); });
     run_step([&] { update_withdrawal(router); });
     run_step([&] {
-      status_ = host_.apply_settings(withdrawal_.are_sessions_overdue(read_clocks().boot));
-    });
-    run_step([&] {
-      if (router.report && !router.report->destinations.empty())
-        status_.destination_routes =
-            survey_destinations(store_.load_settings(), router.report->destinations);
+      status_ = host_.apply_settings(
+          withdrawal_.are_sessions_overdue(read_clocks().boot),
+          router.report ? router.report->destinations : std::span<const Address>());
     });
     if (!first_error.empty()) status_.fault = first_error;
     server_.publish_status(status_, host_.get_programs(), may_block_sessions_);

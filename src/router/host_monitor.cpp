@@ -73,6 +73,7 @@ gateway::RouterReport HostMonitor::make_report() {
       .user_id = geteuid(),
       .udp_endpoints = {outside_},
       .has_siblings = is_revoked_ && !data_plane_.get_snapshot().authorization.is_removed,
+      .has_customers = !table.get_options().customer_prefixes.empty(),
       .sample_addresses = data_plane_.get_sample_addresses(),
       .destinations = data_plane_.select_destinations()};
   for (const Address& address : *upstream_addresses_) {

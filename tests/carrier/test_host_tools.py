@@ -99,6 +99,25 @@ def test_damage_passes_nothing_spoofed_and_is_repaired_in_time(pair, damage_host
     traffic.assert_delivered(start_time=ready_time)
 
 
+@pytest.mark.long
+@pytest.mark.parametrize("damage_host", [delete_devices, delete_programs])
+def test_router_is_not_ready_during_a_slow_repair(pair, damage_host):
+    """Each change of the watcher is delayed, as by other users of the kernel's RTNL lock."""
+    gateway = pair.beta.gateway
+    (pid,) = gateway.find_watchers()
+    delay = {delete_devices: "ioctl:delay_exit=500ms", delete_programs: "bpf:delay_exit=20ms"}
+    with gateway.host.start("strace", "-o", "/dev/null", "-e", f"inject={delay[damage_host]}",
+                            "-p", pid) as tracer:
+        assert "attached" in tracer.stdout.readline()
+        damage_host(gateway)
+
+        wait_until(lambda: "is restoring" in gateway.router.fetch_page("/readyz")[1],
+                   "the router reports the repair")
+
+    gateway.router.wait_until_ready()
+    check_flows(pair.create_flows())
+
+
 def test_damage_that_nothing_repairs_passes_nothing_spoofed_and_ends_readiness(pair):
     gateway = pair.beta.gateway
 

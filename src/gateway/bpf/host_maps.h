@@ -24,14 +24,23 @@ struct AddressKey {
 /// It begins only multicast addresses, so no IPv6 address of a host equals the key of an IPv4 one.
 constexpr __u32 kIpv4Marker = 0xffff'ffff;
 
-enum class LinkRole : __u8 { kUnlisted, kUpstream, kInterior, kInside, kCustomer, kSibling };
+/// An ifb device is `kIntermediate`: it returns each packet to the hook that has already judged it.
+enum class LinkRole : __u8 {
+  kUnlisted,
+  kIntermediate,
+  kUpstream,
+  kInterior,
+  kInside,
+  kCustomer,
+  kSibling
+};
 
 [[nodiscard]] constexpr bool is_upstream_role(LinkRole role) {
   return role == LinkRole::kUpstream || role == LinkRole::kInterior;
 }
 [[nodiscard]] constexpr bool is_inside_role(LinkRole role) { return role >= LinkRole::kInside; }
 
-/// By link index. A link without an entry is unlisted.
+/// By link index.
 struct LinkEntry {
   /// The link that receives the IP packets: this one, or the bridge of a port.
   __u32 index;

@@ -110,11 +110,11 @@ BPF_INLINE bool is_router_datagram(__sk_buff* buffer, const Packet& packet) {
 }
 
 /// Returns whether a packet of the host leaves natively although its addresses need a tag.
-BPF_INLINE bool is_exempt_output(const Packet& packet) {
+BPF_INLINE bool is_exempt_output(const Packet& packet, LinkRole role) {
   if (packet.is_neighbor_discovery) return true;
   if (!is_exempt(packet.transport, Direction::kOutbound, kOwnHost)) return false;
   if ((packet.features & kRoutingProtocol) == 0) return !packet.is_syn_acknowledgement;
-  return (find_address_flags(packet.source) & kOnUpstreamLink) != 0;
+  return is_inside_role(role) || (find_address_flags(packet.source) & kOnUpstreamLink) != 0;
 }
 
 /// Gives an ICMP error of the host about a packet in transit the source `address`. Returns false,

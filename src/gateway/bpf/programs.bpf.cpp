@@ -11,9 +11,10 @@ namespace zanmere::bpf {
 /// That of the client's MAC address in a frame with DHCP.
 constexpr __u32 kDhcpClientOffset = ETH_HLEN + 20 + 8 + 28;
 
+/// The result has the index 0 if the link has taken its programs to another network namespace.
 BPF_INLINE LinkEntry find_link(__u32 index) {
   const auto* entry = find_map_value<const LinkEntry>(&links, index);
-  return entry == nullptr ? LinkEntry{.index = index} : *entry;
+  return entry == nullptr ? LinkEntry{} : *entry;
 }
 
 /// Returns whether the frame has the MAC address of `link` at `offset`.
@@ -76,6 +77,7 @@ BPF_GLOBAL int filter_outside_arrival(__sk_buff* buffer, const Packet* packet,
   }
   if (!is_listed) return drop_packet(buffer, packet->size, DropReason::kNoRoute);
   diversion.link = *link;
+  diversion.is_final = has_enforced_destination(decisions);
   return divert_packet(buffer, packet, &diversion);
 }
 
@@ -89,24 +91,27 @@ BPF_GLOBAL int filter_inside_arrival(__sk_buff* buffer, const Packet* packet,
     const SharedTable* table = get_shared_table();
     if ((decisions.source_flags & kEnforced) != 0 && table != nullptr &&
         read_boot_clock_ns() < table->sibling_deadline_ns)
-      return admit_packet(buffer, kCheckedMark, kUpstreamIndex);
+      return admit_packet(buffer, kCheckedMark,
+                          has_enforced_destination(decisions) ? kUpstreamIndex : kUnenforcedIndex);
     return filter_outside_arrival(buffer, packet, link);
   }
   const bool is_listed_source = (decisions.source_flags & (kOwnSource | kCustomer)) != 0;
   const __u32 mark =
       is_listed_source && link->role != LinkRole::kCustomer ? kCheckedMark : kRouteLookupMark;
+  const __u32 index = link->role == LinkRole::kCustomer ? kCustomerIndex : kInsideIndex;
   const Decision decision = decisions.by_rule[kInsideArrival];
   // The route to its source decides on a customer's packet in transit.
   const bool is_customer_transit =
       link->role == LinkRole::kCustomer && (decisions.destination_flags & kOwnDestination) == 0;
   if (!has_table || is_customer_transit || (decisions.source_flags & kOwnSource) != 0 ||
       is_passed(decision, *packet))
-    return admit_packet(buffer, mark, kInsideIndex);
+    return admit_packet(buffer, mark, index);
   const __u32 flags = find_address_flags(packet->destination);
   if (flags != 0 &&
       is_passed(decide_host_input(buffer, *packet, link->role, flags, decisions, true), *packet))
-    return admit_packet(buffer, mark, kInsideIndex);
-  const Diversion diversion{*link, decision, /*is_egress=*/false, /*is_from_inside=*/true};
+    return admit_packet(buffer, mark, index);
+  const Diversion diversion{*link, decision, /*is_egress=*/false, /*is_from_inside=*/true,
+                            has_enforced_destination(decisions)};
   return divert_packet(buffer, packet, &diversion);
 }
 
@@ -116,7 +121,10 @@ BPF_GLOBAL int filter_bare_departure(__sk_buff* buffer, const Packet* packet, co
                                      int origin) {
   if (packet == nullptr || link == nullptr) return TC_ACT_SHOT;
   PairDecisions decisions{};
-  find_decisions(packet, false, &decisions);
+  if (find_decisions(packet, false, &decisions) != 0 &&
+      (buffer->tc_index & ~kFromPortIndex) == kUnenforcedIndex &&
+      (decisions.destination_flags & (kProtected | kEnforced)) != (kProtected | kEnforced))
+    return TC_ACT_UNSPEC;
   Diversion diversion = select_bare_rule(decisions, static_cast<LinkRole>(origin));
   const bool is_routed_customer =
       link->role == LinkRole::kCustomer ||
@@ -171,7 +179,8 @@ BPF_GLOBAL int filter_host_output(__sk_buff* buffer, Packet* packet, const LinkE
   }
   const Diversion diversion{*link, decisions.by_rule[kHostOutput], /*is_egress=*/true,
                             /*is_from_inside=*/true};
-  if (is_passed(diversion.decision, *packet) || is_exempt_output(*packet)) return TC_ACT_UNSPEC;
+  if (is_passed(diversion.decision, *packet) || is_exempt_output(*packet, link->role))
+    return TC_ACT_UNSPEC;
   return divert_packet(buffer, packet, &diversion);
 }
 
@@ -197,9 +206,10 @@ BPF_SECTION("tc") int zanmere_ingress(__sk_buff* buffer) {
       !host_state.has_router_failed)
     return accept_router_output(buffer, buffer->mark & kMarkMask);
   const LinkEntry link = find_link(buffer->ifindex);
+  if (link.index == 0) return TC_ACT_UNSPEC;
   if (!is_from_router) {
     // br_netfilter runs the host's prerouting chains between a port and its bridge.
-    if (link.is_bridge && (buffer->tc_index & ~3U) == (kUncheckedIndex | kFromPortIndex))
+    if (link.is_bridge && (buffer->tc_index & ~7U) == (kUncheckedIndex | kFromPortIndex))
       return TC_ACT_UNSPEC;
     buffer->mark &= ~kMarkMask;
     buffer->tc_index = 0;
@@ -249,9 +259,10 @@ BPF_SECTION("tc") int zanmere_egress(__sk_buff* buffer) {
   const __u32 mark = buffer->mark & kMarkMask;
   const bool has_input_link = buffer->ingress_ifindex != 0;
   // The IPv6 fragments that the kernel makes of a reassembled packet have only its `tc_index`.
-  const LinkRole origin = has_input_link          ? find_link(buffer->ingress_ifindex).role
-                          : index == kInsideIndex ? LinkRole::kInside
-                                                  : LinkRole::kUpstream;
+  const LinkRole origin = has_input_link            ? find_link(buffer->ingress_ifindex).role
+                          : index == kInsideIndex   ? LinkRole::kInside
+                          : index == kCustomerIndex ? LinkRole::kCustomer
+                                                    : LinkRole::kUpstream;
   // Most inbound packets need no second look, and have nothing new for `record_forwarding`.
   if (has_input_link && is_upstream_role(origin) && mark == 0 && host_state.has_forwarded &&
       (index == kUpstreamIndex || index == kValidatedIndex) &&
@@ -260,21 +271,23 @@ BPF_SECTION("tc") int zanmere_egress(__sk_buff* buffer) {
   const LinkEntry link = find_link(buffer->ifindex);
   Packet packet{.has_ethernet_header = link.is_ethernet};
   // At a port, the program of the bridge has decided, or the frame only crosses it.
-  if (link.is_port || parse_packet(buffer, &packet) != kIpPacket || packet.is_link_scope)
+  if (link.index == 0 || origin == LinkRole::kIntermediate || link.is_port ||
+      parse_packet(buffer, &packet) != kIpPacket || packet.is_link_scope)
     return TC_ACT_UNSPEC;
   buffer->mark &= ~kMarkMask;
   if (!has_input_link &&
       (!packet.is_fragment || index < kUncheckedIndex || index > kValidatedIndex))
-    return is_upstream_role(link.role) ? filter_host_output(buffer, &packet, &link) : TC_ACT_UNSPEC;
+    return link.role != LinkRole::kUnlisted ? filter_host_output(buffer, &packet, &link)
+                                            : TC_ACT_UNSPEC;
   if (origin == LinkRole::kUnlisted) return drop_packet(buffer, packet.size, DropReason::kNoRoute);
   record_forwarding(packet, is_upstream_role(origin));
   // The nftables chain is absent, and has not looked the source up.
   if (origin == LinkRole::kCustomer && mark == kRouteLookupMark)
     return drop_packet(buffer, packet.size, DropReason::kSourceNotOwned);
   if (index == kValidatedIndex) return TC_ACT_UNSPEC;
-  const bool is_from_outside = origin == LinkRole::kSibling
-                                   ? index == kUncheckedIndex || index == kUpstreamIndex
-                                   : is_upstream_role(origin);
+  const bool is_from_outside =
+      index == kUnenforcedIndex || is_upstream_role(origin) ||
+      (origin == LinkRole::kSibling && (index == kUncheckedIndex || index == kUpstreamIndex));
   if (!is_from_outside)
     return filter_inside_departure(buffer, &packet, &link, static_cast<int>(origin),
                                    mark == kCheckedMark);

@@ -12,7 +12,9 @@ struct FlowKey {
   AddressKey destination;
   __u16 source_port;
   __u16 destination_port;
-  __u32 protocol;
+  __u16 protocol;
+  /// A forged packet that is inspected for its features must not divert the plain ones of a flow.
+  __u16 features;
 };
 
 /// Where the packets of a flow have left the kernel for an inspection. A TUN device carries no
@@ -22,7 +24,9 @@ struct ResumePoint {
   LinkEntry link;
   /// At the egress of an Ethernet link: both MAC addresses.
   __u8 mac_addresses[2 * ETH_ALEN];
-  __u32 is_egress;
+  __u16 is_egress;
+  /// The `PacketIndex` with which the packets continue.
+  __u16 index;
 };
 
 /// What one CPU may still send to the router in the current interval.
@@ -47,11 +51,14 @@ constexpr __u64 kSecondNs = 1'000'000'000;
 
 /// The `tc_index` of a packet between the two links. Another tc filter can reset it, so a packet
 /// without one of these values is checked again.
-enum PacketIndex : __u32 {
+enum PacketIndex : __u16 {
   kUncheckedIndex = 0x7300,
   kInsideIndex,
+  kCustomerIndex,
   /// From an upstream link, and no NAT can make it a packet that needs a tag.
   kUpstreamIndex,
+  /// A router has accepted it for a destination that is not enforced, which NAT may still change.
+  kUnenforcedIndex,
   /// The router has returned it.
   kValidatedIndex,
   /// Added to these: the program of a bridge's port has decided.
@@ -59,8 +66,15 @@ enum PacketIndex : __u32 {
 };
 
 BPF_INLINE FlowKey make_flow_key(const Packet& packet) {
-  return {packet.source, packet.destination, packet.transport.source_port,
-          packet.transport.destination_port, packet.transport.protocol};
+  const TransportFields& fields = packet.transport;
+  return {packet.source,           packet.destination, fields.source_port,
+          fields.destination_port, fields.protocol,    packet.features};
+}
+
+/// Returns whether the table is sure that the destination is enforced.
+BPF_INLINE bool has_enforced_destination(const PairDecisions& decisions) {
+  return (decisions.destination_flags & (kProtected | kEnforced | kUnknownClass)) ==
+         (kProtected | kEnforced);
 }
 
 BPF_INLINE bool take_budget(BudgetKind kind) {
@@ -97,25 +111,28 @@ BPF_GLOBAL int drop_packet(__sk_buff* buffer, __u32 size, DropReason reason) {
   return TC_ACT_SHOT;
 }
 
-BPF_INLINE void store_resume_point(__sk_buff* buffer, const Packet& packet, const LinkEntry& link,
-                                   bool is_egress) {
-  constexpr __u64 kLifetimeNs = 3 * kSecondNs;
-  const FlowKey key = make_flow_key(packet);
-  ResumePoint point{read_boot_clock_ns() + kLifetimeNs, link, {}, is_egress};
-  if (is_egress && link.is_ethernet) {
-    call_helper<BPF_FUNC_skb_load_bytes>(buffer, 0, point.mac_addresses,
-                                         sizeof point.mac_addresses);
-  }
-  call_helper<BPF_FUNC_map_update_elem>(&resume_points, &key, &point, __u64{BPF_ANY});
-}
-
 /// A decision that does not pass a packet, and where it was made.
 struct Diversion {
   LinkEntry link;
   Decision decision;
   bool is_egress;
   bool is_from_inside;
+  /// Nothing checks the packet again after the router has returned it.
+  bool is_final = true;
 };
+
+BPF_INLINE void store_resume_point(__sk_buff* buffer, const Packet& packet,
+                                   const Diversion& diversion) {
+  const FlowKey key = make_flow_key(packet);
+  ResumePoint point{read_boot_clock_ns() + 3 * kSecondNs,
+                    diversion.link,
+                    {},
+                    diversion.is_egress,
+                    diversion.is_final ? kValidatedIndex : kUnenforcedIndex};
+  if (diversion.is_egress && diversion.link.is_ethernet)
+    call_helper<BPF_FUNC_skb_load_bytes>(buffer, 0, point.mac_addresses, 2 * ETH_ALEN);
+  call_helper<BPF_FUNC_map_update_elem>(&resume_points, &key, &point, __u64{BPF_ANY});
+}
 
 /// Returns the tc action for a packet that `is_passed` has refused.
 BPF_GLOBAL int divert_packet(__sk_buff* buffer, const Packet* packet, const Diversion* diversion) {
@@ -132,7 +149,7 @@ BPF_GLOBAL int divert_packet(__sk_buff* buffer, const Packet* packet, const Dive
     is_inspected = false;
   }
   if (is_inspected) {
-    store_resume_point(buffer, *packet, diversion->link, diversion->is_egress);
+    store_resume_point(buffer, *packet, *diversion);
   } else if (decision.action == Action::kDrop && !take_budget(kSampleBudget)) {
     return drop_packet(buffer, packet->size, static_cast<DropReason>(decision.drop_reason));
   }
@@ -159,8 +176,7 @@ BPF_INLINE int accept_router_output(__sk_buff* buffer, __u32 mark) {
   buffer->mark = mark;
   call_helper<BPF_FUNC_skb_change_type>(buffer, PACKET_HOST);
   // This action copies the class to `tc_index`, and skips the filters that could change it.
-  buffer->tc_classid = kValidatedIndex;
-  buffer->tc_index = kValidatedIndex;
+  buffer->tc_classid = buffer->tc_index;
   return TC_ACT_OK;
 }
 
@@ -177,12 +193,14 @@ BPF_INLINE int resume_packet(__sk_buff* buffer) {
       table->generation = table->lease_deadline_ns = table->process_deadline_ns = 0;
     return TC_ACT_SHOT;
   }
-  ResumePoint point{.mac_addresses = {2, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 1}};
+  ResumePoint point{.mac_addresses = {2, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 1},
+                    .index = kValidatedIndex};
   const auto* stored = find_map_value<const ResumePoint>(&resume_points, make_flow_key(packet));
   const bool is_resumed = stored != nullptr && read_boot_clock_ns() < stored->expiry_time_ns;
+  if (is_resumed) point = *stored;
+  buffer->tc_index = point.index;
   __u32 mark = kCheckedMark;
   if (is_resumed) {
-    point = *stored;
     if (point.link.role == LinkRole::kCustomer) mark = kRouteLookupMark;
   } else if (buffer->ifindex == settings.inside_device_index) {
     point.link = settings.delivery_links[hide_value(packet.is_ipv6) & 1];

@@ -9,7 +9,7 @@ namespace zanmere::bpf {
 
 /// Increment it with any change of a structure that outlasts a process: those of this header, of
 /// label_map.h and of host_maps.h.
-constexpr __u32 kLayoutVersion = 2;
+constexpr __u32 kLayoutVersion = 3;
 
 /// Zero is `kInspect`, so a table that no router has written leaves every decision to the router.
 enum class Action : __u8 {
@@ -70,9 +70,10 @@ enum ClassFlag : __u8 {
   /// The host's address needs validation even under a lease.
   kValidatedHost = 32,
   kOwnDestination = 64,
+  kUnknownClass = 128,
 };
 
-constexpr __u8 kUnknownClassFlags = kProtected | kEnforced | kValidatedHost;
+constexpr __u8 kUnknownClassFlags = kProtected | kEnforced | kValidatedHost | kUnknownClass;
 
 struct alignas(8) PairDecisions {
   Decision by_rule[kRuleCount];
