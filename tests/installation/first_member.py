@@ -1,6 +1,7 @@
 """docs/first-member.md works as it is written, with the commands of docs/life-cycle.md."""
 
 import re
+import select
 import socket
 
 from installation.machine import (HUB_DELIVER, HUB_HOST, create_link, follow_enrolment_guide,
@@ -14,6 +15,7 @@ from support.waiting import wait_until
 CONFIG = "/etc/zanmere/member/config.toml"
 SUBSCRIBER = ("198.51.100.2", 5000)
 NON_MEMBER_ADDRESS = "192.0.2.2"
+INSPECTION_TIMEOUT_S = 5
 
 
 def run_step(number):
@@ -53,7 +55,12 @@ def is_spoofed_packet_delivered():
     with subscriber:
         send_from_upstream(HUB_HOST[0], b"spoofed")
         send_from_upstream(NON_MEMBER_ADDRESS, b"native")
-        return subscriber.recv(100) == b"spoofed"
+        # The native packet overtakes one that the router inspects.
+        payloads = [subscriber.recv(100)]
+        while select.select([subscriber], [], [], INSPECTION_TIMEOUT_S)[0]:
+            payloads.append(subscriber.recv(100))
+    assert b"native" in payloads
+    return b"spoofed" in payloads
 
 
 def test_router_passes_native_traffic_before_it_is_registered():
