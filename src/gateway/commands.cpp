@@ -13,6 +13,13 @@
 namespace zanmere::gateway {
 namespace {
 
+constexpr std::pair<const char*, std::set<std::string> Settings::*> kRoles[] = {
+    {"inside", &Settings::inside_links},
+    {"upstream", &Settings::upstream_links},
+    {"interior", &Settings::interior_links},
+    {"customer", &Settings::customer_links},
+    {"sibling", &Settings::sibling_links}};
+
 std::uint32_t find_user_id(const std::string& user) {
   if (const passwd* entry = getpwnam(user.c_str())) return entry->pw_uid;
   if (const auto user_id = parse_decimal(user)) return *user_id;
@@ -36,9 +43,9 @@ void check_link(const Links& links, const std::string& name) {
 
 /// Returns whether `link` was listed.
 bool erase_link(Settings& settings, const std::string& link) {
-  for (auto* links : {&settings.interior_links, &settings.customer_links, &settings.sibling_links})
-    links->erase(link);
-  return settings.inside_links.erase(link) + settings.upstream_links.erase(link) != 0;
+  std::size_t count = 0;
+  for (const auto& [role, links] : kRoles) count += (settings.*links).erase(link);
+  return count != 0;
 }
 
 bool is_set_up() { return exists(get_runtime_directory()); }
@@ -85,18 +92,19 @@ void change_settings(const std::function<void(Settings&)>& edit) {
 
 }  // namespace
 
-void add_links(const LinkLists& names, const std::optional<std::string>& user) {
+void add_links(const Settings& names, const std::optional<std::string>& user) {
+  if (names.upstream_links.empty()) require_set_up();
   NetlinkSocket socket(NETLINK_ROUTE);
   const Links links = list_links(socket);
-  for (const std::string& name : names.inside) check_link(links, name);
-  for (const std::string& name : names.upstream) {
+  for (const std::string& name : names.inside_links) check_link(links, name);
+  for (const std::string& name : names.upstream_links) {
     check_link(links, name);
-    if (names.inside.contains(name)) {
+    if (names.inside_links.contains(name)) {
       throw InputError("{} cannot be both an inside link and an upstream link", name);
     }
   }
-  for (const std::string& name : names.interior) {
-    if (!names.upstream.contains(name)) {
+  for (const std::string& name : names.interior_links) {
+    if (!names.upstream_links.contains(name)) {
       throw InputError("the interior link {} is not among UPSTREAM_LINKS", quote_text(name));
     }
   }
@@ -106,29 +114,11 @@ void add_links(const LinkLists& names, const std::optional<std::string>& user) {
   }
   change_settings([&](Settings& settings) {
     settings.user_id = user_id.value_or(settings.user_id);
-    for (const std::string& name : names.inside) {
-      erase_link(settings, name);
-      settings.inside_links.insert(name);
-    }
-    for (const std::string& name : names.upstream) {
-      erase_link(settings, name);
-      settings.upstream_links.insert(name);
-    }
-    settings.interior_links.insert(names.interior.begin(), names.interior.end());
-  });
-  start_watcher();
-}
-
-void add_inside_link(const std::string& link, std::set<std::string> Settings::*role) {
-  require_set_up();
-  NetlinkSocket socket(NETLINK_ROUTE);
-  check_link(list_links(socket), link);
-  change_settings([&](Settings& settings) {
-    erase_link(settings, link);
+    for (const std::string& name : list_transit_links(names)) erase_link(settings, name);
+    for (const auto& [role, links] : kRoles) (settings.*links).merge(std::set(names.*links));
     if (settings.upstream_links.empty())
-      throw InputError("the gateway would have no upstream link besides {}", link);
-    settings.inside_links.insert(link);
-    (settings.*role).insert(link);
+      throw InputError("the gateway would have no upstream link besides {}",
+                       *names.inside_links.begin());
   });
   start_watcher();
 }
@@ -166,12 +156,9 @@ bool print_status() {
   require_set_up();
   const Settings settings = SettingsStore().load_settings();
   const std::string fault = query_watcher().value_or(HostStatus{kNoWatcherFault}).fault;
-  for (const auto& [role, links] : {std::pair("inside", &settings.inside_links),
-                                    {"upstream", &settings.upstream_links},
-                                    {"interior", &settings.interior_links},
-                                    {"customer", &settings.customer_links},
-                                    {"sibling", &settings.sibling_links}}) {
-    if (!links->empty()) fmt::print("{} links: {}\n", role, fmt::join(*links, ", "));
+  for (const auto& [role, links] : kRoles) {
+    if (!(settings.*links).empty())
+      fmt::print("{} links: {}\n", role, fmt::join(settings.*links, ", "));
   }
   fmt::print("status: {}\n", fault.empty() ? "in force" : fault);
   if (settings.routing_state == RoutingState::kWithdrawn) fmt::print("routing: withdrawn\n");

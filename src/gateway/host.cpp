@@ -60,13 +60,11 @@ std::string find_link_fault(const Settings& settings, const Links& links) {
 }  // namespace
 
 void Host::prepare_programs(Settings& settings) {
-  if (!settings.is_converted && has_previous_set_up(route_socket_)) {
-    if (const auto rules = list_device_rules(settings); !rules.empty()) {
-      throw InputError(
-          "packets no longer pass {} and {} in the host's firewall, so these rules would stop "
-          "matching; name the inside or upstream links in them too: {}",
-          kInsideDevice, kUpstreamDevice, fmt::join(rules, "; "));
-    }
+  if (const auto rules = list_device_rules(route_socket_, settings); !rules.empty()) {
+    throw InputError(
+        "packets no longer pass {} and {} in the host's firewall, so these rules would stop "
+        "matching; name the inside or upstream links in them too: {}",
+        kInsideDevice, kUpstreamDevice, fmt::join(rules, "; "));
   }
   if (!programs_ || programs_->get_ids() != settings.programs)
     programs_ = std::make_shared<Programs>(settings.programs);
@@ -92,10 +90,14 @@ HostStatus Host::apply_settings(bool ignores_route_copies, std::span<const Addre
   configure_devices(route_socket_, links, settings.user_id, max_mtu);
   SysctlEditor sysctls(links, settings, store_, changes_);
   sysctls.keep_router_advertisements();
-  sysctls.keep_neighbor_entries();
-  sysctls.configure_devices();
+  sysctls.configure_links();
   // A host that forwards natively keeps doing so until the programs lead into open queues.
-  if (!settings.is_converted && is_forwarding_enabled()) wait_for_router(links);
+  const BootTime deadline = read_clocks().boot + kQueueOpenTimeout;
+  while (!settings.is_converted && is_forwarding_enabled() && !has_open_queues(links) &&
+         read_clocks().boot < deadline) {
+    std::this_thread::sleep_for(10ms);
+    links = list_links(route_socket_);
+  }
   const LinkAddresses addresses = list_addresses(route_socket_);
   const DeliveryLinks delivery_links = select_delivery_links(route_socket_, settings, links);
   configure_maps(route_socket_, *programs_, settings, links, addresses, delivery_links);
@@ -172,14 +174,6 @@ void Host::undo_settings() {
   delete_devices(route_socket_, links, std::nullopt);
   restore_sysctls(original_sysctls);
   store_.remove_directory();
-}
-
-void Host::wait_for_router(Links& links) {
-  const BootTime deadline = read_clocks().boot + kQueueOpenTimeout;
-  while (!has_open_queues(links) && read_clocks().boot < deadline) {
-    std::this_thread::sleep_for(10ms);
-    links = list_links(route_socket_);
-  }
 }
 
 }  // namespace zanmere::gateway

@@ -36,9 +36,6 @@ class Host {
   [[nodiscard]] Changes take_changes() { return std::exchange(changes_, {}); }
 
  private:
-  /// Waits briefly for a running router to open the devices. Updates `links`.
-  void wait_for_router(Links& links);
-
   SettingsStore& store_;
   std::function<void()> report_damage_;
   Changes changes_;

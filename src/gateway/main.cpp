@@ -66,12 +66,12 @@ int main(int argc, char** argv) {
     // The router's user must be able to enter the runtime directory.
     umask(S_IWGRP | S_IWOTH);
     if (*add) {
-      LinkLists names{split_links(inside_links), split_links(upstream_links)};
-      if (*interior) names.interior = split_links(interior_links);
+      Settings names{split_links(inside_links), split_links(upstream_links)};
+      if (*interior) names.interior_links = split_links(interior_links);
       add_links(names, user);
     }
-    if (*customer) add_inside_link(link, &Settings::customer_links);
-    if (*sibling) add_inside_link(link, &Settings::sibling_links);
+    if (*customer) add_links({.inside_links = {link}, .customer_links = {link}}, user);
+    if (*sibling) add_links({.inside_links = {link}, .sibling_links = {link}}, user);
     if (*suspend) suspend_set_up();
     if (*remove) remove_link(link);
     if (*undo) undo_set_up();

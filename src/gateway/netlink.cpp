@@ -67,9 +67,9 @@ NetlinkSocket::NetlinkSocket(int protocol, Changes* changes, std::initializer_li
   for (const int group : groups) set_option(NETLINK_ADD_MEMBERSHIP, group);
 }
 
-NetlinkSocket::Response NetlinkSocket::send_request(NetlinkMessage request, std::uint16_t flags,
-                                                    const std::string& context,
-                                                    std::size_t max_reply_count) {
+std::optional<std::vector<NetlinkMessage>> NetlinkSocket::send_request(
+    NetlinkMessage request, std::uint16_t flags, const std::string& context,
+    std::size_t max_reply_count) {
   constexpr std::size_t kMaxReplySize = 32'768;  // The kernel's limit on one part of a dump.
   request.get()->nlmsg_flags = NLM_F_REQUEST | flags;
   check_system_call(mnl_socket_sendto(socket_.get(), request.get(), request.get()->nlmsg_len),
@@ -87,27 +87,27 @@ NetlinkSocket::Response NetlinkSocket::send_request(NetlinkMessage request, std:
         replies.emplace_back(reply);
         continue;
       }
-      if (is_interrupted) return {std::move(replies), true};
+      if (is_interrupted) return std::nullopt;
       const int error = -*static_cast<const int*>(mnl_nlmsg_get_payload(reply));
       // A routing table that has never had a route does not exist.
-      if (error == 0 || (error == ENOENT && flags == NLM_F_DUMP)) return {std::move(replies)};
+      if (error == 0 || (error == ENOENT && flags == NLM_F_DUMP)) return replies;
       throw std::system_error(error, std::generic_category(), context);
     }
   }
-  return {std::move(replies)};
+  return replies;
 }
 
 std::vector<NetlinkMessage> NetlinkSocket::list_entries(const NetlinkMessage& request,
                                                         const std::string& subject,
                                                         std::size_t max_count) {
   for (;;) {
-    Response response = send_request(request, NLM_F_DUMP, "cannot list " + subject, max_count);
-    if (!response.is_interrupted) return std::move(response.replies);
+    auto replies = send_request(request, NLM_F_DUMP, "cannot list " + subject, max_count);
+    if (replies) return std::move(*replies);
   }
 }
 
 NetlinkMessage NetlinkSocket::read_entry(NetlinkMessage request, const std::string& subject) {
-  return send_request(std::move(request), NLM_F_ACK, "cannot read " + subject).replies.at(0);
+  return send_request(std::move(request), NLM_F_ACK, "cannot read " + subject).value().at(0);
 }
 
 void NetlinkSocket::apply_change(NetlinkMessage request, const std::string& subject,

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -111,14 +112,11 @@ class NetlinkSocket {
   void discard_notifications() const;
 
  private:
-  struct Response {
-    std::vector<NetlinkMessage> replies;
-    /// A change has interrupted the dump.
-    bool is_interrupted = false;
-  };
-
-  Response send_request(NetlinkMessage request, std::uint16_t flags, const std::string& context,
-                        std::size_t max_reply_count = SIZE_MAX);
+  /// Returns the replies, or nothing if a change has interrupted the dump.
+  std::optional<std::vector<NetlinkMessage>> send_request(NetlinkMessage request,
+                                                          std::uint16_t flags,
+                                                          const std::string& context,
+                                                          std::size_t max_reply_count = SIZE_MAX);
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
   Changes* changes_;

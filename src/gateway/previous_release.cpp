@@ -68,9 +68,8 @@ void set_forwarding_blocked(bool is_blocked, Changes& changes) {
     socket.apply_change({XFRM_MSG_SETDEFAULT, xfrm_userpolicy_default{.fwd = action}}, kSubject);
 }
 
-bool has_previous_set_up(NetlinkSocket& socket) { return !list_previous_rules(socket).empty(); }
-
-std::vector<std::string> list_device_rules(const Settings& settings) {
+std::vector<std::string> list_device_rules(NetlinkSocket& socket, const Settings& settings) {
+  if (settings.is_converted || list_previous_rules(socket).empty()) return {};
   std::vector<std::string> links;
   for (const std::string& link : list_transit_links(settings)) links.push_back('"' + link + '"');
   // By chain and by the rule without its links: the rules, and whether any of them names a link.

@@ -11,12 +11,10 @@ namespace zanmere::gateway {
 /// no programs: before it has links, and during a conversion.
 void set_forwarding_blocked(bool is_blocked, Changes& changes);
 
-/// Returns whether the host has the routing rules of release 0.4.0.
-[[nodiscard]] bool has_previous_set_up(NetlinkSocket& socket);
-
 /// Returns the host's firewall rules that name a device, and have no counterpart with a link
 /// of `settings`. They would stop matching. Each one is preceded by its table and chain.
-[[nodiscard]] std::vector<std::string> list_device_rules(const Settings& settings);
+[[nodiscard]] std::vector<std::string> list_device_rules(NetlinkSocket& socket,
+                                                         const Settings& settings);
 
 /// Removes the routing rules, their routes and the devices' filters. Transit traffic then stops.
 void remove_previous_routing(NetlinkSocket& socket, const Links& links, Changes& changes);

@@ -43,12 +43,6 @@ void write_sysctl(const std::string& name, int value) {
   }
 }
 
-/// The kernel applies the higher of the IPv4 values of `link` and of "all".
-int read_effective_value(const std::string& link, std::string_view key) {
-  return std::max(read_sysctl(make_name(4, link, key)), read_sysctl(make_name(4, "all", key)))
-      .value_or(0);
-}
-
 }  // namespace
 
 std::vector<Family> list_kernel_families() {
@@ -77,9 +71,11 @@ SysctlEditor::SysctlEditor(const Links& links, Settings& settings, SettingsStore
 }
 
 void SysctlEditor::relax_reverse_path_filter(const std::string& delivery_link) {
-  if ((settings_.upstream_links.size() > 1 || settings_.router.has_customers) &&
-      read_effective_value(delivery_link, "rp_filter") == 1)
-    set_value(make_name(4, delivery_link, "rp_filter"), 2);
+  if (settings_.upstream_links.size() == 1 && !settings_.router.has_customers) return;
+  const std::string name = make_name(4, delivery_link, "rp_filter");
+  // The kernel applies the higher of the two values.
+  if (std::max(read_sysctl(name), read_sysctl(make_name(4, "all", "rp_filter"))) == 1)
+    set_value(name, 2);
 }
 
 void SysctlEditor::restore_previous_values() {
@@ -108,18 +104,14 @@ void SysctlEditor::keep_router_advertisements() {
   set_values(std::move(values));
 }
 
-void SysctlEditor::keep_neighbor_entries() {
-  SysctlValues values;
+void SysctlEditor::configure_links() {
+  SysctlValues values{{make_name(4, kInsideDevice, "rp_filter"), 0},
+                      {make_name(6, kInsideDevice, "disable_ipv6"), 0}};
   for (const std::string& link : settings_.upstream_links) {
     values[make_name(4, link, "arp_evict_nocarrier")] = 0;
     values[make_name(6, link, "ndisc_evict_nocarrier")] = 0;
   }
   set_values(std::move(values));
-}
-
-void SysctlEditor::configure_devices() {
-  set_value(make_name(4, kInsideDevice, "rp_filter"), 0);
-  set_value(make_name(6, kInsideDevice, "disable_ipv6"), 0);
 }
 
 void SysctlEditor::enable_forwarding() {

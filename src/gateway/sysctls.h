@@ -29,8 +29,7 @@ class SysctlEditor {
   /// A packet for a member reaches the egress program only if the next hop of its route has a MAC
   /// address. Upstream links therefore keep their neighbor entries when they lose their carrier,
   /// which leaves the routing daemon at least the 8 s of an unreachability detection.
-  void keep_neighbor_entries();
-  void configure_devices();
+  void configure_links();
   void enable_forwarding();
 
  private:

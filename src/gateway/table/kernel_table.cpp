@@ -61,9 +61,9 @@ void KernelTable::publish_rules(const AddressTable& addresses, bool has_new_addr
     return;
   if (load_word(table_->generation) != generation_) {
     matrix_.reset();
-    ipv4_writer_.forget_pages();
-    ipv6_writer_.forget_pages();
-    divided_writer_.forget_pages();
+    ipv4_writer_ = {};
+    ipv6_writer_ = {};
+    divided_writer_ = {};
   }
   if (has_new_addresses || !matrix_) matrix_.emplace(addresses);
   const __u64 deadline_ns =

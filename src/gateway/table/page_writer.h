@@ -10,7 +10,7 @@
 namespace zanmere::gateway {
 
 /// Copies the revisions of an `IntervalMap` into a `bpf::LabelMap`. It writes only the pages that
-/// differ from those of the previous call.
+/// differ from those of the previous call, so nothing else may change the map meanwhile.
 template <typename Value, typename Map>
 class PageWriter {
  public:
@@ -50,9 +50,6 @@ class PageWriter {
     labels_ = labels;
     return page_indexes_.size() == count;
   }
-
-  /// Must be called if anything else has changed the map's current generation.
-  void forget_pages() { page_indexes_.clear(); }
 
  private:
   static typename Map::Key make_key(Value value) {
