@@ -1,4 +1,4 @@
-"""An inspection by the router exempts a packet from no later check, and misleads no other packet."""
+"""The router's inspection exempts a packet from no later check, and diverts no other packet."""
 
 import socket
 
@@ -13,6 +13,7 @@ from tun.test_link_roles import UNROUTED_ADDRESSES, connect_network
 from tun.test_nat import add_rule
 from tun.test_translated_fragments import FAMILY_NAMES
 
+pytestmark = pytest.mark.long
 PUBLIC_PREFIXES = parse_networks("203.0.113.0/24", "2001:db8:eeee::/48")
 # The arguments of `setsockopt` for options that contain only padding.
 PADDING_OPTIONS = {4: (socket.SOL_IP, socket.IP_OPTIONS, bytes([1, 1, 1, 1])),

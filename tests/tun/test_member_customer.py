@@ -1,7 +1,11 @@
 """A customer that is a member, with a link directly to its provider's gateway."""
 
+import pytest
+
 from carrier.host_traffic import check_flows, create_forbidden_flows, create_two_way_flows
 from carrier.network import parse_networks
+
+pytestmark = pytest.mark.long
 
 
 class ProviderGateway:
