@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/io_context.hpp>
 #include <deque>
 
 #include "alliance/access.h"
@@ -20,6 +21,8 @@ constexpr Duration kMinRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(400);
 /// Exceeds the duration of an election.
 constexpr Duration kLeaderTimeout = std::chrono::seconds(5);
+/// Only the consecutive calls of one command share connections. An older one may be dead.
+constexpr Duration kMaxIdleTime = std::chrono::seconds(1);
 
 struct Candidate {
   ServerAddress address;
@@ -31,6 +34,8 @@ struct Candidate {
   bool has_request = false;
   /// Whether the `ReceiptRequest` has been sent on `connection`.
   bool has_receipt_request = false;
+  /// Whether the next reply on `connection` answers an earlier call's read, and must be discarded.
+  bool has_stale_read = false;
   std::string last_answer = "no answer";
 };
 
@@ -45,12 +50,16 @@ bool has_changes(const Message& request) {
   return read == nullptr || !read->previewed_changes.empty();
 }
 
+}  // namespace
+
 /// Asks every replica at once, and again each that cannot serve the request. Only a leader answers,
 /// so a dead or paused replica costs no time and needs no failure detector.
 ///
 /// A request with changes goes only to a replica that has answered a probe as the leader. It can be
 /// large, and a denial proves that nothing has changed only if no copy of it has been sent.
-class Call final : private ControlNode {
+///
+/// Once a leader has answered a read, the object can make another call on the same connections.
+class RegistryCall final : private ControlNode {
  public:
   /// Takes a leader's reply and returns whether the call is finished.
   using ReplyHandler = std::function<bool(Message&)>;
@@ -59,18 +68,23 @@ class Call final : private ControlNode {
   /// Takes the certificates in the reply to a probe, and may return a substitute for the request.
   using RequestFactory = std::function<std::optional<Message>(const CertificateChain&)>;
 
-  Call(const ReplicaSet& replicas, const SigningKey& key, const Message& request,
-       ReplyHandler handle_reply)
-      : transport_(make_tls_transport(loop_, key)),
-        request_(encode_message(request)),
-        handle_reply_(std::move(handle_reply)) {
-    if (has_changes(request))
-      probe_ = encode_message(LedgerRequest{.address_scope = RangeSet(), .is_probe = true});
+  RegistryCall(const ReplicaSet& replicas, const SigningKey& key)
+      : transport_(make_tls_transport(loop_, key)) {
+    for (const ServerAddress& replica : replicas) add_candidate(replica);
+    transport_->start(*this);
+  }
+
+  void set_request(const Message& request, ReplyHandler handle_reply) {
+    request_ = encode_message(request);
     if (request_.size() > kMaxMessageSize) {
       throw InputError("the request has {} bytes, and the limit is {}", request_.size(),
                        kMaxMessageSize);
     }
-    for (const ServerAddress& replica : replicas) add_candidate(replica);
+    handle_reply_ = std::move(handle_reply);
+    probe_.reset();
+    if (has_changes(request))
+      probe_ = encode_message(LedgerRequest{.address_scope = RangeSet(), .is_probe = true});
+    copy_count_ = 0;
   }
 
   void set_request_factory(RequestFactory factory) { make_request_ = std::move(factory); }
@@ -88,11 +102,21 @@ class Call final : private ControlNode {
   }
 
   CallOutcome run(Duration timeout) {
-    transport_->start(*this);
-    loop_.call_after(timeout, [this] { finish(CallOutcome::kTimedOut); });
+    for (Candidate& candidate : candidates_) {
+      const bool has_stale_read = candidate.has_stale_read;
+      candidate = {candidate.address, candidate.connection,
+                   has_stale_read ? BootTime::max() : BootTime::min()};
+      candidate.has_stale_read = has_stale_read;
+    }
+    outcome_.reset();
+    deadline_ = read_boot_clock() + timeout;
+    transport_->request_poll();
+    loop_.get_context().restart();
     loop_.run();
     return *outcome_;
   }
+
+  [[nodiscard]] Duration get_idle_time() const { return read_boot_clock() - finish_time_; }
 
   [[nodiscard]] std::size_t get_copy_count() const { return copy_count_; }
 
@@ -112,8 +136,10 @@ class Call final : private ControlNode {
 
   void handle_message(ConnectionId connection, ByteView bytes, Instant now) override {
     std::optional<Message> message = decode_known_reply(bytes);
-    if (outcome_ || !message) return;
+    if (!message) return;
     Candidate& candidate = *find_by(candidates_, &Candidate::connection, std::optional(connection));
+    if (candidate.has_stale_read) return discard_stale_reply(candidate, *message);
+    if (outcome_) return;
     if (observe_message_ && observe_message_(candidate.address.key, *message))
       return finish(CallOutcome::kAnswered);
     if (const auto* denial = std::get_if<AccessDenied>(&*message)) {
@@ -132,9 +158,18 @@ class Call final : private ControlNode {
         handle_probe_reply(candidate, *reply);
     } else if (handle_reply_(*message)) {
       finish(CallOutcome::kAnswered);
+      candidate.has_stale_read = false;
     } else {
       candidate.last_answer = "answered as the leader";
     }
+  }
+
+  static void discard_stale_reply(Candidate& candidate, const Message& message) {
+    // A replica closes the connection after its only other final reply, `AccessDenied`.
+    if (!std::holds_alternative<Redirect>(message) && !std::holds_alternative<LedgerReply>(message))
+      return;
+    candidate.has_stale_read = false;
+    candidate.retry_time = BootTime::min();
   }
 
   void handle_probe_reply(Candidate& candidate, const LedgerReply& reply) {
@@ -156,10 +191,13 @@ class Call final : private ControlNode {
   void handle_close(ConnectionId connection, Instant now) override {
     Candidate& candidate = *find_by(candidates_, &Candidate::connection, std::optional(connection));
     candidate.connection.reset();
+    candidate.has_stale_read = false;
     schedule_retry(candidate, transport_->describe_failure(), now);
   }
 
   BootTime poll(Instant now) override {
+    if (!outcome_ && now.boot >= deadline_) finish(CallOutcome::kTimedOut);
+    if (outcome_) return BootTime::max();
     for (Candidate& candidate : candidates_) {
       if (now.boot < candidate.retry_time) continue;
       if (!candidate.connection) {
@@ -170,7 +208,8 @@ class Call final : private ControlNode {
       probe_ ? transport_->send(*candidate.connection, *probe_) : send_request(candidate);
       candidate.retry_time = BootTime::max();
     }
-    return std::ranges::min_element(candidates_, {}, &Candidate::retry_time)->retry_time;
+    return std::min(deadline_,
+                    std::ranges::min_element(candidates_, {}, &Candidate::retry_time)->retry_time);
   }
 
   void send_request(Candidate& candidate) {
@@ -187,6 +226,9 @@ class Call final : private ControlNode {
 
   void finish(CallOutcome outcome) {
     outcome_ = outcome;
+    finish_time_ = read_boot_clock();
+    for (Candidate& candidate : candidates_)
+      candidate.has_stale_read = candidate.retry_time == BootTime::max();
     loop_.stop();
   }
 
@@ -201,8 +243,12 @@ class Call final : private ControlNode {
   MessageObserver observe_message_;
   /// A handler can add a candidate while it has a reference to another.
   std::deque<Candidate> candidates_;
+  BootTime deadline_;
+  BootTime finish_time_;
   std::optional<CallOutcome> outcome_;
 };
+
+namespace {
 
 std::string describe_denial(const AllianceDescriptor& alliance, const SigningKey& key) {
   return fmt::format("access denied: alliance {} does not know the key {}", alliance.name,
@@ -210,8 +256,8 @@ std::string describe_denial(const AllianceDescriptor& alliance, const SigningKey
 }
 
 /// Throws unless a read has been answered.
-void require_answer(const Call& call, CallOutcome outcome, const AllianceDescriptor& alliance,
-                    const SigningKey& key) {
+void require_answer(const RegistryCall& call, CallOutcome outcome,
+                    const AllianceDescriptor& alliance, const SigningKey& key) {
   if (outcome == CallOutcome::kTimedOut) throw RegistryUnavailableError(call.describe_timeout());
   if (outcome == CallOutcome::kDenied) throw InputError("{}", describe_denial(alliance, key));
 }
@@ -256,6 +302,17 @@ bool apply_rejection(const ChangeReply& reply, std::size_t copy_count, ChangeRes
 RegistryClient::RegistryClient(AllianceDescriptor alliance, const SigningKey& key)
     : alliance_(std::move(alliance)), key_(key) {}
 
+RegistryClient::RegistryClient(const RegistryClient& other)
+    : RegistryClient(other.alliance_, other.key_) {}
+
+RegistryClient::~RegistryClient() = default;
+
+std::unique_ptr<RegistryCall> RegistryClient::take_call() const {
+  std::unique_ptr<RegistryCall> call = std::move(idle_call_);
+  if (call && call->get_idle_time() <= kMaxIdleTime) return call;
+  return std::make_unique<RegistryCall>(alliance_.replicas, key_);
+}
+
 ChangeResult RegistryClient::submit_change(const ChangeRequest& request, Duration timeout,
                                            const ProgressHandler& report_progress) const {
   validate_request(request, kNewestVersion);
@@ -263,23 +320,25 @@ ChangeResult RegistryClient::submit_change(const ChangeRequest& request, Duratio
   const WallTime signing_time = read_clocks().wall;
   const Message signed_request = sign_request(request, alliance_.id, signing_time, key_);
   bool has_reply = false;
-  Call call(alliance_.replicas, key_, signed_request, [&](const Message& message) {
+  const std::unique_ptr<RegistryCall> call = take_call();
+  call->set_request(signed_request, [&](const Message& message) {
     const auto* reply = std::get_if<ChangeReply>(&message);
     has_reply |= reply != nullptr;
-    return reply != nullptr && apply_rejection(*reply, call.get_copy_count(), result);
+    return reply != nullptr && apply_rejection(*reply, call->get_copy_count(), result);
   });
   OutcomeCollector collector(alliance_, may_revoke_own_key(request));
-  call.request_receipts({.idempotency_key = request.idempotency_key,
-                         .request_digest = compute_request_digest(key_.public_key, request),
-                         .min_completion = get_min_completion(request)},
-                        [&](const PublicKey& replica, const Message& message) {
-                          collector.record_message(replica, message);
-                          for (const ServerAddress& address : collector.get_replicas())
-                            call.add_candidate(address);
-                          const std::optional<ChangeReply> reply = collector.find_supported_reply();
-                          return reply && apply_supported_reply(*reply, report_progress, result);
-                        });
-  call.set_request_factory([&](const CertificateChain& chain) -> std::optional<Message> {
+  call->request_receipts({.idempotency_key = request.idempotency_key,
+                          .request_digest = compute_request_digest(key_.public_key, request),
+                          .min_completion = get_min_completion(request)},
+                         [&](const PublicKey& replica, const Message& message) {
+                           collector.record_message(replica, message);
+                           for (const ServerAddress& address : collector.get_replicas())
+                             call->add_candidate(address);
+                           const std::optional<ChangeReply> reply =
+                               collector.find_supported_reply();
+                           return reply && apply_supported_reply(*reply, report_progress, result);
+                         });
+  call->set_request_factory([&](const CertificateChain& chain) -> std::optional<Message> {
     try {
       // A faulty leader could otherwise name a future revision, and replay the request after it.
       verify_chain(chain, alliance_);
@@ -288,25 +347,27 @@ ChangeResult RegistryClient::submit_change(const ChangeRequest& request, Duratio
     }
     return sign_request(request, alliance_.id, signing_time, key_, get_position(chain.newest));
   });
-  const CallOutcome outcome = call.run(timeout);
+  const CallOutcome outcome = call->run(timeout);
   if (outcome == CallOutcome::kAnswered || result.outcome != ChangeOutcome::kUnknown) return result;
   if (outcome == CallOutcome::kTimedOut && has_reply) {
     return {.detail = fmt::format("no second replica supports the leader's reply ({})",
-                                  call.describe_answers())};
+                                  call->describe_answers())};
   }
-  if (outcome == CallOutcome::kTimedOut) return {.detail = call.describe_timeout()};
-  return {call.get_copy_count() == 0 ? ChangeOutcome::kRefused : ChangeOutcome::kUnknown, 0,
+  if (outcome == CallOutcome::kTimedOut) return {.detail = call->describe_timeout()};
+  return {call->get_copy_count() == 0 ? ChangeOutcome::kRefused : ChangeOutcome::kUnknown, 0,
           describe_denial(alliance_, key_), /*is_denied=*/true};
 }
 
 LedgerReply RegistryClient::read_ledger(const LedgerRequest& request, Duration timeout) const {
   LedgerReply result;
-  Call call(alliance_.replicas, key_, request, [&](Message& message) {
+  std::unique_ptr<RegistryCall> call = take_call();
+  call->set_request(request, [&](Message& message) {
     auto* reply = std::get_if<LedgerReply>(&message);
     if (reply != nullptr) result = std::move(*reply);
     return reply != nullptr;
   });
-  require_answer(call, call.run(timeout), alliance_, key_);
+  require_answer(*call, call->run(timeout), alliance_, key_);
+  idle_call_ = std::move(call);
   return result;
 }
 
@@ -315,7 +376,8 @@ AllianceDescriptor RegistryClient::read_descriptor(Duration timeout) const {
   AllianceDescriptor descriptor = alliance_;
   std::optional<CertificateChain> leader_chain;
   const LedgerRequest request{.address_scope = RangeSet(), .needs_certificate = true};
-  Call call(alliance_.replicas, key_, request, [&](const Message& message) {
+  const std::unique_ptr<RegistryCall> call = take_call();
+  call->set_request(request, [&](const Message& message) {
     if (const auto* hello = std::get_if<ReplicaHello>(&message)) {
       validate_chain(hello->chain.successions, hello->chain.newest);
       follow_successions(descriptor, hello->chain.successions);
@@ -325,7 +387,7 @@ AllianceDescriptor RegistryClient::read_descriptor(Duration timeout) const {
       leader_chain = reply->ledger.proof.chain;
     return leader_chain.has_value();
   });
-  require_answer(call, call.run(timeout), alliance_, key_);
+  require_answer(*call, call->run(timeout), alliance_, key_);
   return leader_chain ? verify_chain(*leader_chain, alliance_) : descriptor;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <stdexcept>
 #include <string>
 
@@ -31,6 +32,8 @@ class RegistryUnavailableError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+class RegistryCall;
+
 /// A blocking administration client. It finds the leader, and retries through elections and dead,
 /// paused or replaced replicas until the timeout. One thread at a time may use an object.
 class RegistryClient {
@@ -39,6 +42,10 @@ class RegistryClient {
   using ProgressHandler = std::function<bool(const ChangeResult&)>;
 
   RegistryClient(AllianceDescriptor alliance, const SigningKey& key);
+  /// The copy has connections of its own.
+  RegistryClient(const RegistryClient& other);
+  RegistryClient& operator=(const RegistryClient&) = delete;
+  ~RegistryClient();
 
   /// Every retry carries `request.idempotency_key`, so the change is applied at most once.
   /// `kSaved` and `kComplete` rest on the answers of two replicas (see `OutcomeCollector`).
@@ -56,8 +63,12 @@ class RegistryClient {
   [[nodiscard]] AllianceDescriptor read_descriptor(Duration timeout) const;
 
  private:
+  [[nodiscard]] std::unique_ptr<RegistryCall> take_call() const;
+
   AllianceDescriptor alliance_;
   SigningKey key_;
+  /// The last read's connections. A handshake is a replica's largest cost per command.
+  mutable std::unique_ptr<RegistryCall> idle_call_;
 };
 
 /// Returns whether `request` is of a kind that can end its sender's access to the registry.

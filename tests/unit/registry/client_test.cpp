@@ -5,6 +5,7 @@
 #include <atomic>
 #include <list>
 
+#include "platform/clock.h"
 #include "support/input_error.h"
 #include "support/scripted_node.h"
 
@@ -282,6 +283,48 @@ TEST_F(RegistryClientTest, ReadsTheLedgerUnlessTheLeaderDeniesAccess) {
 
   EXPECT_EQ(client.read_ledger({}, kTestTimeout).ledger.confirmed_revision, 5);
   EXPECT_INPUT_ERROR(client.read_ledger({}, kTestTimeout), "access denied");
+}
+
+TEST_F(RegistryClientTest, ChangeUsesTheConnectionsOfThePrecedingReads) {
+  const RegistryClient client = start_group({{LedgerReply{}}, {LedgerReply{}}, {kComplete}});
+  const BootTime start_time = read_boot_clock();
+
+  std::ignore = client.read_ledger({}, kTestTimeout);
+  std::ignore = client.read_ledger({}, kTestTimeout);
+  EXPECT_EQ(client.submit_change(kRequest, kTestTimeout).outcome, ChangeOutcome::kComplete);
+
+  // The client replaces connections that have been idle for a second.
+  const std::size_t max_connection_count = 1 + (read_boot_clock() - start_time) / 1s;
+  for (ScriptedNode& replica : replicas)
+    EXPECT_LE(replica.get_events().accepted_keys.size(), max_connection_count);
+}
+
+TEST_F(RegistryClientTest, LateReplyToAnEarlierReadDoesNotAnswerTheNextOne) {
+  std::atomic<bool> has_late_read = false;
+  std::atomic<bool> is_first_read_finished = false;
+  // Replies once with each of `revisions`, and delays the first reply until `is_due`.
+  const auto start_leader = [&](std::vector<Revision> revisions, std::function<bool()> is_due) {
+    const auto reply = [revisions, is_due, index = std::size_t{0}](
+                           Transport& transport, ConnectionId connection, const Bytes&) mutable {
+      EXPECT_TRUE(wait_until(is_due));
+      if (index == revisions.size()) return;
+      transport.send(connection,
+                     encode_message(LedgerReply{{.confirmed_revision = revisions[index++]}}));
+    };
+    return replicas.emplace_back(NodeScript{.handle_message = reply}).get_address();
+  };
+  const ServerAddress prompt = start_leader({5}, [&] { return has_late_read.load(); });
+  const ServerAddress late = start_leader({4, 6}, [&] {
+    has_late_read = true;
+    return is_first_read_finished.load();
+  });
+  const RegistryClient client({.replicas = {{{{}, closed_port.get_endpoint()}, prompt, late}}},
+                              make_signing_key({1}));
+
+  EXPECT_EQ(client.read_ledger({}, kTestTimeout).ledger.confirmed_revision, 5);
+  is_first_read_finished = true;
+  EXPECT_EQ(client.read_ledger({}, kTestTimeout).ledger.confirmed_revision, 6);
+  replicas.clear();
 }
 
 }  // namespace
