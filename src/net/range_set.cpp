@@ -84,6 +84,14 @@ RangeList<Value> merge_ranges(const RangeList<Value>& left, const RangeList<Valu
 template <typename Value>
 RangeList<Value> intersect_ranges(const RangeList<Value>& left, const RangeList<Value>& right) {
   if (left.size() < right.size()) return intersect_ranges(right, left);
+  if (right.empty()) return {};
+  // A state has thousands of single ranges during a burst of changes. These cases build no list.
+  if (right.size() == 1) {
+    const Range<Value> window = *right.begin();
+    const Range<Value>* match = find_next_range(left, window.first);
+    if (match == nullptr || match->first > window.last) return {};
+    if (match->first <= window.first && window.last <= match->last) return right;
+  }
   typename RangeList<Value>::Builder result;
   auto next = left.begin();
   for (const Range<Value>& window : right) {

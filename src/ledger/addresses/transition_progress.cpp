@@ -84,6 +84,16 @@ struct AddressCollector {
   std::vector<RangeSet> to_move;
 };
 
+/// Returns the part of `incoming`, a request's transferred addresses, that can still move.
+RangeSet select_still_incoming(const AllianceState& next, const RangeSet& incoming,
+                               const RangeSet& unsettled) {
+  // Until a transfer is settled, a child can report an obstacle in any part of it. That includes
+  // a part whose rights have not changed, because an earlier transfer covers it.
+  const RangeSet blocked = select_blocked_ranges(next, incoming);
+  if (tracks_holders(next) && (incoming.overlaps(unsettled) || !blocked.empty())) return incoming;
+  return incoming & (merge_field(next.participants, &Participant::accepted) | blocked | unsettled);
+}
+
 }  // namespace
 
 bool has_quarantine_ended(const Ledger& ledger, const Quarantine& quarantine) {
@@ -199,14 +209,8 @@ void update_unfinished_requests(AllianceState& next) {
   const RangeSet unsettled = collect_unsettled_ranges(next);
   for (UnfinishedRequest& request : next.unfinished_requests) {
     request.unsettled = (request.unsettled | request.unprotected | request.incoming) & unsettled;
-    // Until a transfer is settled, a child can report an obstacle in any part of it. That includes
-    // a part whose rights have not changed, because an earlier transfer covers it.
-    const RangeSet blocked = select_blocked_ranges(next, request.incoming);
-    if (!tracks_holders(next) || (!request.incoming.overlaps(unsettled) && blocked.empty())) {
-      request.incoming =
-          request.incoming &
-          (merge_field(next.participants, &Participant::accepted) | blocked | unsettled);
-    }
+    if (!request.incoming.empty())
+      request.incoming = select_still_incoming(next, request.incoming, unsettled);
     request.unprotected = request.unprotected - next.protected_ranges;
     if (request.unprotected.empty()) continue;
     // A later request may have withdrawn or excluded the addresses again.
