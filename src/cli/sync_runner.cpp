@@ -140,6 +140,12 @@ bool SyncRunner::prepare_step(const RegistrySession& session, SyncStep& step) tr
   const LedgerReply reply = session.renew_timeout().read_ledger(
       {.address_scope = RangeSet(), .surveyed_change = std::get<SetStage>(step.changes.back())});
   if (!reply.survey) throw InputError("the registry's leader cannot ask routers for their traffic");
+  if (!reply.survey->silent_nodes.empty() &&
+      !is_enforced_member(ledger_->state, *ledger_->state.find_participant(step.participant))) {
+    throw InputError(
+        "{} has not reported which traffic it passes; start it, or run `prefix enforce`",
+        reply.survey->silent_nodes.front());
+  }
   const std::vector<Change> changes = prepare_enforcement(
       decide_traffic(*reply.survey, reply.ledger.state), "run `prefix enforce --force`");
   step.changes.insert(step.changes.begin(), changes.begin(), changes.end());

@@ -48,12 +48,16 @@ bool gains_enforced_address(const AllianceState& state, const Participant& membe
 
 }  // namespace
 
+bool is_enforced_member(const AllianceState& state, const Participant& member) {
+  return has_enforced_address(state, member.owned | member.pending | member.receivable);
+}
+
 std::vector<const Participant*> list_newly_enforced_members(const AllianceState& state,
                                                             const std::vector<Change>& changes) {
   std::vector<const Participant*> members;
   const auto is_candidate = [&](const Participant& member) {
     return member.kind == ParticipantKind::kMember && std::ranges::count(members, &member) == 0 &&
-           !has_enforced_address(state, member.owned | member.pending | member.receivable);
+           !is_enforced_member(state, member);
   };
   for (const PrefixUpdateView& update : list_prefix_updates(changes)) {
     const Participant* member = state.find_participant(update.participant);

@@ -35,6 +35,10 @@ struct TrafficDecision {
 [[nodiscard]] std::vector<TrafficDecision> decide_traffic(const TrafficSurvey& survey,
                                                           const AllianceState& state);
 
+/// Returns whether `member` may receive packets for an enforced address, and so passes no unlisted
+/// one.
+[[nodiscard]] bool is_enforced_member(const AllianceState& state, const Participant& member);
+
 /// Returns the members that `changes` would give an enforced address, and that have none in
 /// `state`. `state` needs only the addresses that `changes` name.
 [[nodiscard]] std::vector<const Participant*> list_newly_enforced_members(

@@ -5,8 +5,9 @@ import signal
 import pytest
 
 from support.administration import Alliance
+from support.known_issues import PacketLossError, check_no_loss, mark_known_issue
 from support.rpki_cache import RpkiCache
-from support.verdicts import (assert_dropped, assert_passed, build_udp_packets,
+from support.verdicts import (assert_dropped, assert_passed, build_udp_packets, count_delivered,
                               reload_member_settings)
 from support.waiting import DEFAULT_TIMEOUT_S
 
@@ -139,6 +140,39 @@ def test_another_members_address_counts_only_if_its_traffic_flows_both_ways(lab,
     lab.administer(REGION, "prefix", "relax", member)
     send_inbound(member, other.get_address())
     Alliance(lab, REGION).assert_refused(other.prefixes[0], "prefix", "enforce", member)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("verb", ["sync", pytest.param("enforce", marks=mark_known_issue(
+    "`prefix enforce` only warns of a router that does not report", PacketLossError))])
+def test_router_that_is_down_keeps_its_unlisted_traffic(require_namespaces, lab, member, verb,
+                                                        tmp_path):
+    sibling = lab.add_second_router(member)
+    lab.wait_until_ready(sibling)
+    for alliance, name in (("/", "t0"), ("/t0", "r0")):
+        lab.administer(alliance, "prefix", "add", name, "203.0.113.0/24", "--trial")
+    with RpkiCache(tmp_path) as cache:
+        def run_sync(**settings):
+            path = cache.write_sync_file(tmp_path / "sync.toml", {member: [64500]}, **settings)
+            return lab.administer(REGION, "prefix", "sync", path, "--once", "--timeout",
+                                  DEFAULT_TIMEOUT_S, expected_status=None)
+
+        cache.publish_roas([(64500, "203.0.113.0/24")])
+        cache.start()
+        assert run_sync().returncode == 0
+        send_outbound(sibling, "198.51.100.1")
+        send_inbound(sibling, "198.51.100.1")
+        lab.kill(sibling, signal_number=signal.SIGTERM)
+
+        result = run_sync(enforce_after_seconds=0) if verb == "sync" else lab.administer(
+            REGION, "prefix", "enforce", member, "--timeout", DEFAULT_TIMEOUT_S,
+            expected_status=None)
+
+    lab.start(sibling)
+    lab.wait_until_ready(sibling)
+    check_no_loss(count_delivered(sibling.inside, sibling.upstream,
+                                  build_udp_packets("198.51.100.1", NON_MEMBER_ADDRESS)))
+    assert f"{sibling} has not reported" in result.stderr
 
 
 def test_silent_router_is_named_at_every_level(lab, member):
