@@ -99,10 +99,9 @@ StageMap compute_detached_target(const AllianceState& state) {
     set_target_stage(target, state.protected_ranges, AddressAction::kEnforce,
                      merge_field(state.participants, &Participant::withheld));
   }
-  for (const Transition& transition : state.transitions) {
-    if (transition.end == TransitionEnd::kAcknowledgement)
-      set_target_stage(target, state.protected_ranges, transition.action, transition.ranges);
-  }
+  apply_transitions(target, state, [](const Transition& transition) {
+    return transition.end == TransitionEnd::kAcknowledgement ? transition.ranges : RangeSet();
+  });
   return target;
 }
 
@@ -112,12 +111,11 @@ void delegate_target_stages(const AllianceState& state, Delegation& delegation) 
   if (!delegation.has_target_stages) return;
   StageMap target = compute_detached_target(state);
   // A child's request to start a trial or to enforce is acknowledged while it still waits here.
-  for (const Transition& transition : state.transitions) {
-    if (transition.end != TransitionEnd::kSettlement) continue;
+  apply_transitions(target, state, [&](const Transition& transition) {
+    if (transition.end != TransitionEnd::kSettlement) return RangeSet();
     const bool starts_trial = transition.action == AddressAction::kStartTrial;
-    set_target_stage(target, state.protected_ranges, transition.action,
-                     starts_trial ? transition.ranges - state.stopped_ranges : transition.ranges);
-  }
+    return starts_trial ? transition.ranges - state.stopped_ranges : transition.ranges;
+  });
   delegation.target_unenforced = select_held_ranges(delegation, target.unenforced);
   delegation.target_untagged = select_held_ranges(delegation, target.untagged);
 }

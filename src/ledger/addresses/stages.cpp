@@ -91,6 +91,29 @@ void set_target_stage(StageMap& target, const RangeSet& protected_ranges, Addres
     target = {target.unenforced - ranges, target.untagged - ranges};
 }
 
+void apply_transitions(StageMap& target, const AllianceState& state,
+                       const std::function<RangeSet(const Transition&)>& select_ranges) {
+  // A sync starts one transition for each member, and each application rebuilds much of `target`.
+  // Consecutive transitions with the same action are therefore applied together.
+  AddressAction action = AddressAction::kNone;
+  std::vector<RangeSet> sets;
+  const auto apply_sets = [&] {
+    if (sets.empty()) return;
+    set_target_stage(target, state.protected_ranges, action,
+                     sets.size() == 1 ? sets.front() : merge_sets(sets));
+    sets.clear();
+  };
+  for (const Transition& transition : state.transitions) {
+    if (transition.action == AddressAction::kNone) continue;
+    RangeSet ranges = select_ranges(transition);
+    if (ranges.empty()) continue;
+    if (transition.action != action) apply_sets();
+    action = transition.action;
+    sets.push_back(std::move(ranges));
+  }
+  apply_sets();
+}
+
 RangeSet select_draining_ranges(const AllianceState& state, const RangeSet& excluded) {
   if (excluded.empty()) return {};
   if (state.delegation) return excluded & state.delegation->ranges;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "ledger/addresses/claims.h"
 
 // The root decides which addresses are protected, and in which stage.
@@ -17,6 +19,11 @@ constexpr std::size_t kMaxUnenforcedRangeCount = 4 * kMaxRequestedRangeCount;
 /// Applies an `action` that concerns stages to `target`, and ignores any other.
 void set_target_stage(StageMap& target, const RangeSet& protected_ranges, AddressAction action,
                       const RangeSet& ranges);
+
+/// Calls `set_target_stage` for the transitions of `state` in order, each with the addresses that
+/// `select_ranges` returns for it.
+void apply_transitions(StageMap& target, const AllianceState& state,
+                       const std::function<RangeSet(const Transition&)>& select_ranges);
 
 /// Returns the part of the newly `excluded` addresses that must keep its owner, because a router
 /// may still tag its packets or require a tag. The root lowers it to announced, and the other

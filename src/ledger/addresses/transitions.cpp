@@ -281,8 +281,7 @@ void validate_requested_stages(const AllianceState& previous, const AllianceStat
   if (next.transitions == previous.transitions && next.target_stages == previous.target_stages)
     return;
   StageMap target = next.delegation ? next.stages : next.target_stages;
-  for (const Transition& transition : next.transitions)
-    set_target_stage(target, next.protected_ranges, transition.action, transition.ranges);
+  apply_transitions(target, next, &Transition::ranges);
   check_limit(count_ranges(target),
               std::max(kMaxUnenforcedRangeCount, count_ranges(previous.stages)),
               "unenforced ranges");

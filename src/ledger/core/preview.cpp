@@ -45,10 +45,13 @@ void refuse_enforced_readdition(const Ledger& ledger, const std::vector<Change>&
 /// Only an explicit command lowers a stage, so an addition cannot put enforced addresses on trial.
 void refuse_enforced_trials(const AllianceState& previous, const AllianceState& next,
                             const std::vector<Change>& changes) {
-  for (const auto& [name, prefixes] : collect_trial_prefixes(changes)) {
-    // Their stage is lowered only until their exclusion is in force or ends.
-    const RangeSet excluded =
-        RangeSet(prefixes) & (collect_draining_ranges(previous) | previous.orphaned_exclusions);
+  const auto trial_prefixes = collect_trial_prefixes(changes);
+  if (trial_prefixes.empty()) return;
+  // Their stage is lowered only until their exclusion is in force or ends.
+  const RangeSet draining = collect_draining_ranges(previous) | previous.orphaned_exclusions;
+  const StageMap target = compute_detached_target(next);
+  for (const auto& [name, prefixes] : trial_prefixes) {
+    const RangeSet excluded = RangeSet(prefixes) & draining;
     if (const Participant* holder = excluded.empty() ? nullptr : next.find_participant(name)) {
       const RangeSet included = (excluded & (holder->owned | holder->pending)) - holder->withheld;
       if (!included.empty()) {
@@ -59,8 +62,7 @@ void refuse_enforced_trials(const AllianceState& previous, const AllianceState& 
     }
     RangeSet enforced = RangeSet(prefixes) - next.stages.unenforced;
     // The root is returning these to their target stage.
-    if (knows_target_stages(next))
-      enforced = enforced | (RangeSet(prefixes) - compute_detached_target(next).unenforced);
+    if (knows_target_stages(next)) enforced = enforced | (RangeSet(prefixes) - target.unenforced);
     // The block of a removed alliance can have members in several stages, each of which stays.
     if (const Participant* child = next.find_participant(name);
         child != nullptr && child->kind == ParticipantKind::kAlliance) {
