@@ -121,8 +121,7 @@ void SyncPlanner::update_memory(const Subject& subject, const AllianceState& sta
   // An administrator who relaxes an address later must not be overruled, so each is enforced once.
   // `plan_registration` lists those again that are not registered yet.
   const RangeSet pending = memory.unenforced & participant.pending;
-  const RangeSet owned =
-      memory.unenforced & participant.owned & compute_detached_target(state).unenforced;
+  const RangeSet owned = memory.unenforced & participant.owned & unenforced_targets_;
   memory.unenforced = owned | pending;
   // Another network's ROA can be absent for a moment, so the trial of its range starts anew then.
   const PrefixList started = (owned - subject.contested_ranges).select_overlapping(registered);
@@ -148,15 +147,14 @@ void SyncPlanner::read_relaxations(std::uint64_t record_count, const AuditSource
   memory_.audit_record_count = record_count;
 }
 
-void SyncPlanner::plan_enforcement(const Subject& subject, const AllianceState& state,
-                                   const Participant& participant, WallTime now,
-                                   SyncPlan& plan) const {
+void SyncPlanner::plan_enforcement(const Subject& subject, const Participant& participant,
+                                   WallTime now, SyncPlan& plan) const {
   const ParticipantMemory& memory = memory_.participants.at(participant.name);
   const PrefixList due = select_common(
       select_started(memory.trials, now - config_.enforcement_delay), subject.source.prefixes);
   if (due.empty()) return;
   // Enforcement would drop the packets of another network that has a ROA.
-  const RangeSet ranges = (RangeSet(due) & memory.unenforced & collect_settled_trials(state)) -
+  const RangeSet ranges = (RangeSet(due) & memory.unenforced & settled_trials_) -
                           subject.contested_ranges - participant.withheld;
   if (ranges.empty()) return;
   plan.steps.push_back({SyncAction::kEnforce,
@@ -207,6 +205,8 @@ SyncPlan SyncPlanner::make_plan(const AllianceState& state, WallTime now,
   SyncPlan plan;
   common_state_ = state;
   common_state_.participants = {};
+  unenforced_targets_ = compute_detached_target(state).unenforced;
+  settled_trials_ = collect_settled_trials(state);
   const std::string fault = find_cache_fault(now);
   if (!fault.empty()) plan.alerts.insert(fault + "; enforcing and withdrawing nothing");
   for (Subject& subject : subjects_) {
@@ -225,7 +225,7 @@ SyncPlan SyncPlanner::make_plan(const AllianceState& state, WallTime now,
                   now);
     plan_registration(subject, state, *participant, fault.empty(), plan);
     if (!fault.empty()) continue;
-    plan_enforcement(subject, state, *participant, now, plan);
+    plan_enforcement(subject, *participant, now, plan);
     plan_withdrawal(state, *participant, now, plan);
   }
   std::erase_if(plan.steps,

@@ -91,8 +91,8 @@ class SyncPlanner {
                      const Participant& participant, WallTime now);
   void plan_registration(Subject& subject, const AllianceState& state,
                          const Participant& participant, bool is_cache_complete, SyncPlan& plan);
-  void plan_enforcement(const Subject& subject, const AllianceState& state,
-                        const Participant& participant, WallTime now, SyncPlan& plan) const;
+  void plan_enforcement(const Subject& subject, const Participant& participant, WallTime now,
+                        SyncPlan& plan) const;
   void plan_withdrawal(const AllianceState& state, const Participant& participant, WallTime now,
                        SyncPlan& plan) const;
 
@@ -103,6 +103,9 @@ class SyncPlanner {
   std::size_t foreign_count_ = 0;
   /// The state of the current plan, without its participants.
   AllianceState common_state_;
+  /// Of the same state: the addresses whose target stage is not enforced, and the settled trials.
+  RangeSet unenforced_targets_;
+  RangeSet settled_trials_;
 };
 
 }  // namespace zanmere
