@@ -14,8 +14,10 @@ using namespace std::chrono_literals;
 /// How often the sync looks for a new revision while it waits for one, and otherwise.
 constexpr Duration kBusyReadInterval = 250ms;
 constexpr Duration kIdleReadInterval = 2s;
-/// Each refusal is an entry of the registry's log, so a refused step is not repeated sooner.
-constexpr Duration kRetryInterval = 15s;
+/// A concurrent change of the delegation can cause one refusal. Each is an entry of the registry's
+/// log, so the interval of the retries doubles.
+constexpr Duration kMinRetryInterval = 1s;
+constexpr Duration kMaxRetryInterval = 15s;
 /// A replica renews no lease while it applies a request, and each participant adds to that time.
 constexpr std::size_t kMaxStepCount = 128;
 
@@ -116,7 +118,9 @@ void SyncRunner::run_plan(const RegistrySession& session, const CacheSnapshot& s
   report_plan(plan);
   std::vector<SyncStep> steps = std::move(plan.steps);
   plan_ = std::move(plan);
-  next_plan_time_ = steps.empty() ? now + kRetryInterval : now;
+  next_plan_time_ = steps.empty() ? now + kMaxRetryInterval : now;
+  for (const auto& [key, refusal] : refusals_)
+    next_plan_time_ = std::min(next_plan_time_, refusal.retry_time);
   if (!steps.empty()) progress_.wait_reason = "saving " + describe_step(steps.front());
   std::erase_if(steps, [&](SyncStep& step) { return !prepare_step(session, step); });
   for (std::size_t first = 0; first < steps.size(); first += kMaxStepCount)
@@ -182,7 +186,9 @@ void SyncRunner::record_refusal(const SyncStep& step, std::string cause) {
   cause = fmt::format("{} is refused: {}", describe_step(step), cause);
   Refusal& refusal = refusals_[{step.action, step.participant}];
   if (refusal.cause != cause) log_warning("alert: " + cause);
-  refusal = {std::move(cause), read_clocks().boot + kRetryInterval};
+  const Duration interval =
+      std::clamp(2 * refusal.retry_interval, kMinRetryInterval, kMaxRetryInterval);
+  refusal = {std::move(cause), read_clocks().boot + interval, interval};
 }
 
 void SyncRunner::report_plan(const SyncPlan& plan) {

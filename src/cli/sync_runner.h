@@ -34,6 +34,7 @@ class SyncRunner {
   struct Refusal {
     std::string cause;
     BootTime retry_time;
+    Duration retry_interval{};
   };
 
   void run_plan(const RegistrySession& session, const CacheSnapshot& snapshot, BootTime now);
