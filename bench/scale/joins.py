@@ -2,11 +2,15 @@
 
 Each level's command starts when the previous one is saved, and the router when the last one is.
 Options that are not listed here are passed to `zanmere lab up`.
+
+For a running lab on several hosts, run this on each with --lab, the same --count and --start-at,
+and a different --host-index. Then pass all --output files to --summarize.
 """
 
 import argparse
 import contextlib
 import ipaddress
+import json
 import os
 import signal
 import socket
@@ -16,7 +20,7 @@ import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field
-from pathlib import PurePosixPath
+from pathlib import Path, PurePosixPath
 
 from bench.scale.address_space import allocate_new_block
 from bench.scale.sampling import get_role
@@ -140,45 +144,71 @@ def pause_routers(nodes: list[Node], region: PurePosixPath, interval_s: float) -
         time.sleep(interval_s)
 
 
-def print_phases(joins: list[Join], start_time: float) -> None:
+def print_phases(durations: list[dict[str, float]]) -> None:
     print("| Phase | Joins | Half (s) | 90% | All |\n" + "|---" * 5 + "|")
-    for phase in dict.fromkeys(phase for join in joins for phase in join.times):
-        times = sorted(join.times.get(phase, float("inf")) - start_time for join in joins)
+    for phase in dict.fromkeys(phase for join in durations for phase in join):
+        times = sorted(join.get(phase, float("inf")) for join in durations)
         quantiles = (f"{times[round(fraction * (len(times) - 1))]:.1f}" for fraction in (.5, .9, 1))
-        print(f"| {phase} | {sum(phase in j.times for j in joins)} | {' | '.join(quantiles)} |")
+        print(f"| {phase} | {sum(phase in join for join in durations)} | {' | '.join(quantiles)} |")
+
+
+def measure_joins(lab: Lab, options: argparse.Namespace) -> list[dict[str, float]]:
+    """Returns the seconds until the end of each phase, for each join of this host."""
+    nodes = json.loads(lab.run("status", "--json"))["nodes"]
+    members = [node for node in nodes if node["kind"] == "member"]
+    regions = list(dict.fromkeys(PurePosixPath(node["alliance"]) for node in members))
+    first_index = options.host_index * options.count
+    blocks = [allocate_new_block() for _ in range(first_index + options.count)]
+    joins = [Join(f"join{index}", regions[index % len(regions)],
+                  members[0]["metrics"].split(":")[0], FIRST_PORT + PORTS_PER_ROUTER * index,
+                  blocks[index]) for index in range(first_index, len(blocks))]
+    for join in joins:
+        provision_router(lab, join)
+    delay_s = options.start_at - time.time() if options.start_at else START_DELAY_S
+    if delay_s < 0:
+        raise SystemExit(f"--start-at {options.start_at} passed {-delay_s:.1f} s ago")
+    start_time = time.monotonic() + delay_s
+    offsets = range(0, len(joins), JOINS_PER_PROCESS)
+    with ProcessPoolExecutor(len(offsets)) as executor:
+        futures = [executor.submit(run_joins, lab, joins[offset:offset + JOINS_PER_PROCESS],
+                                   start_time) for offset in offsets]
+        time.sleep(max(0, start_time - time.monotonic()))
+        if options.pause_interval is not None:
+            threading.Thread(target=pause_routers,
+                             args=(nodes, regions[0], options.pause_interval)).start()
+        await_deliveries(joins, members[-1])
+        results = [result for future in futures for result in future.result()]
+    # An earlier kill would delay the other hosts' joins by a lease.
+    time.sleep(max(0, start_time + TIMEOUT_S - time.monotonic()) if options.lab else 0)
+    for result in results:
+        if result.router_pid:
+            os.kill(result.router_pid, signal.SIGKILL)
+    return [{phase: end - start_time for phase, end in (result.times | join.times).items()}
+            for join, result in zip(joins, results)]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("--count", type=int, default=1, help="the number of joins")
+    parser.add_argument("--count", type=int, default=1, help="the number of joins on this host")
     parser.add_argument("--pause-interval", type=float, metavar="SECONDS",
                         help="pause a router at each level, this far apart")
+    parser.add_argument("--lab", type=Path, metavar="DIR", help="use this running lab")
+    parser.add_argument("--start-at", type=int, metavar="UNIX_TIME")
+    parser.add_argument("--host-index", type=int, default=0)
+    parser.add_argument("--output", type=Path, metavar="FILE")
+    parser.add_argument("--summarize", type=Path, nargs="+", metavar="FILE")
     options, up_options = parser.parse_known_args()
-    with open_temporary_lab() as lab:
-        lab.run("up", *up_options)
-        nodes = list(lab.fetch_nodes().values())
-        members = [node for node in nodes if node["kind"] == "member"]
-        regions = list(dict.fromkeys(PurePosixPath(node["alliance"]) for node in members))
-        joins = [Join(f"join{index}", regions[index % len(regions)],
-                      members[0]["metrics"].split(":")[0], FIRST_PORT + PORTS_PER_ROUTER * index,
-                      allocate_new_block()) for index in range(options.count)]
-        for join in joins:
-            provision_router(lab, join)
-        first_indexes = range(0, len(joins), JOINS_PER_PROCESS)
-        start_time = time.monotonic() + START_DELAY_S
-        with ProcessPoolExecutor(len(first_indexes)) as executor:
-            futures = [executor.submit(run_joins, lab, joins[index:index + JOINS_PER_PROCESS],
-                                       start_time) for index in first_indexes]
-            time.sleep(max(0, start_time - time.monotonic()))
-            if options.pause_interval is not None:
-                threading.Thread(target=pause_routers,
-                                 args=(nodes, regions[0], options.pause_interval)).start()
-            await_deliveries(joins, members[-1])
-            for join, result in zip(joins, (r for future in futures for r in future.result())):
-                join.times = result.times | join.times
-                if result.router_pid:
-                    os.kill(result.router_pid, signal.SIGKILL)
-        print_phases(joins, start_time)
+    if options.summarize:
+        durations = [join for path in options.summarize for join in json.loads(path.read_text())]
+    elif options.lab:
+        durations = measure_joins(Lab(options.lab.resolve()), options)
+    else:
+        with open_temporary_lab() as lab:
+            lab.run("up", *up_options)
+            durations = measure_joins(lab, options)
+    if options.output:
+        options.output.write_text(json.dumps(durations))
+    print_phases(durations)
 
 
 if __name__ == "__main__":
