@@ -3,8 +3,10 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/search.h"
 #include "config/identity.h"
 #include "config/public_files.h"
+#include "lab/parallel.h"
 #include "lab/topology.h"
 #include "ledger/addresses/transitions.h"
 #include "platform/clock.h"
@@ -12,6 +14,8 @@
 namespace zanmere {
 namespace {
 
+/// A read of a distant registry takes several round trips, and a lab can have hundreds.
+constexpr std::size_t kMaxConcurrentReadCount = 16;
 constexpr std::string_view kExhaustedTimeoutCause =
     "earlier steps of the command, or a wait for the lab's lock, have used up --timeout";
 
@@ -47,17 +51,41 @@ LedgerReply Registries::read_ledger(const std::string& alliance,
 
 AllianceStates Registries::read_states(const std::vector<std::string>& alliances,
                                        const std::optional<RangeSet>& address_scope) const {
+  std::map<std::size_t, std::vector<std::string>> levels;
+  for (const std::string& alliance : alliances)
+    levels[list_ancestor_paths(alliance).size()].push_back(alliance);
   AllianceStates states;
-  for (const std::string& alliance : alliances) {
-    if (alliance != kRootAlliance) {
+  for (auto& entry : levels) {
+    std::vector<std::string>& level = entry.second;
+    std::erase_if(level, [&](const std::string& alliance) {
+      if (alliance == kRootAlliance) return false;
       const auto parent = states.find(get_parent_alliance(alliance));
-      if (parent == states.end() ||
-          !parent->second.find_participant(get_participant_name(alliance)))
-        continue;
-    }
-    states[alliance] = read_state(alliance, address_scope);
+      return parent == states.end() ||
+             parent->second.find_participant(get_participant_name(alliance)) == nullptr;
+    });
+    read_concurrently(level, address_scope, states);
   }
   return states;
+}
+
+AllianceStates Registries::read_member_states(const std::vector<std::string>& alliances) const {
+  AllianceStates states = read_states(alliances, RangeSet());
+  std::erase_if(states, [](const auto& entry) {
+    return find_by(entry.second.participants, &Participant::kind, ParticipantKind::kMember) ==
+           nullptr;
+  });
+  read_concurrently(transform_elements(states, &AllianceStates::value_type::first), {}, states);
+  return states;
+}
+
+void Registries::read_concurrently(const std::vector<std::string>& alliances,
+                                   const std::optional<RangeSet>& address_scope,
+                                   AllianceStates& states) const {
+  for (const std::string& alliance : alliances) states.try_emplace(alliance);
+  const auto read_entry = [&](std::size_t index) {
+    states.at(alliances[index]) = read_state(alliances[index], address_scope);
+  };
+  run_in_parallel(alliances.size(), read_entry, kMaxConcurrentReadCount);
 }
 
 AllianceStates Registries::read_concerned_states(const std::string& alliance,

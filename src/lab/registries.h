@@ -39,6 +39,9 @@ class Registries {
   [[nodiscard]] AllianceStates read_states(const std::vector<std::string>& alliances,
                                            const std::optional<RangeSet>& address_scope = {}) const;
 
+  /// Like `read_states`, but returns only the alliances with members. The others can be far larger.
+  [[nodiscard]] AllianceStates read_member_states(const std::vector<std::string>& alliances) const;
+
   /// Returns the states of `alliance`, its ancestors and every alliance that has a prefix in
   /// `scope`, as far as they are attached to the root.
   [[nodiscard]] AllianceStates read_concerned_states(const std::string& alliance,
@@ -56,6 +59,9 @@ class Registries {
                       ChangeOutcome required_outcome) const;
 
  private:
+  void read_concurrently(const std::vector<std::string>& alliances,
+                         const std::optional<RangeSet>& address_scope,
+                         AllianceStates& states) const;
   /// Returns whether a call with `remaining_time` can time out although its registry works.
   [[nodiscard]] bool is_exhausted(Duration remaining_time) const;
   [[nodiscard]] RegistryClient make_client(const std::string& alliance) const;

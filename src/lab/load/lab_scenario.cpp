@@ -107,7 +107,7 @@ class FloodPlanner {
 
 LabScenario make_lab_scenario(const Lab& lab, const TrafficSelection& selection,
                               std::uint64_t random_seed) {
-  const auto states = Registries(lab, kRegistryTimeout).read_states(lab.manifest.alliances);
+  const auto states = Registries(lab, kRegistryTimeout).read_member_states(lab.manifest.alliances);
   std::vector<Member> members = list_registered_members(lab, states);
   for (const auto& patterns : {selection.sources, selection.destinations, selection.exclusions}) {
     validate_patterns(members, patterns);
