@@ -39,7 +39,8 @@ def main() -> None:
                 print(f"network {index + 1}: {durations_s[-1]:.2f} s", flush=True)
         print(f"{len(durations_s)} imports: total {sum(durations_s):.0f} s, "
               f"median {statistics.median(durations_s):.2f} s, worst {max(durations_s):.2f} s")
-        workload.check_members(lab, workload.fetch_members(lab), listed)
+        workload.check_members(workload.fetch_members(lab), listed,
+                               lab.administer("/", "member", "list", "--verbose")["protected"])
 
 
 if __name__ == "__main__":

@@ -125,10 +125,9 @@ class Workload:
                 for member in lab.administer(region, "member", "list", "--verbose")["members"]
                 if member["name"].startswith("as")}
 
-    def check_members(self, lab: Lab, members: dict[int, Any],
-                      listed: dict[int, list[str]]) -> None:
+    def check_members(self, members: dict[int, Any], listed: dict[int, list[str]],
+                      protected: list[str]) -> None:
         """Exits 1 after a violation. `listed` has the prefixes that may be unprotected."""
-        protected = lab.administer("/", "member", "list", "--verbose")["protected"]
         for field in ("prefixes", "exclusions", "native"):
             print(f"{sum(len(member[field]) for member in members.values()):8} {field}")
         owned = {asn: AddressSet(member["owned"]) for asn, member in members.items()}

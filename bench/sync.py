@@ -61,6 +61,17 @@ def find_last_change_time(log_paths: list[Path]) -> float:
                 for text in re.findall(r"(?m)^(\S+) info: revision ", path.read_text())), default=0)
 
 
+def check_members(lab: Lab, workload: Workload) -> None:
+    members = workload.fetch_members(lab)
+    listed = {asn: member["exclusions"] + member["native"] for asn, member in members.items()}
+    # A parent delegates a prefix whose ASes are all below one child. If they are different members,
+    # none of them registers it. It then stays announced, and its traffic stays native.
+    protected = [prefix for member in members.values() for prefix in member["owned"]]
+    protected += [row["prefix"] for row in lab.administer("/", "prefix", "list")["prefixes"]
+                  if row["stage"] not in (None, "announced")]
+    workload.check_members(members, listed, protected)
+
+
 def main() -> None:
     workload = Workload(__doc__)
     rows = list(workload.rows)
@@ -82,9 +93,7 @@ def main() -> None:
         print(f"first sync: {find_last_change_time(log_paths) - start_time:.1f} s", flush=True)
         log_text = "".join(path.read_text() for path in log_paths)
         print(*re.findall(r".* is refused: .*", log_text)[:10], sep="\n")
-        members = workload.fetch_members(lab)
-        workload.check_members(lab, members, {
-            asn: member["exclusions"] + member["native"] for asn, member in members.items()})
+        check_members(lab, workload)
 
         for index, asn in enumerate(list(workload.delegations)[:CHANGE_COUNT]):
             prefix = f"2001:db8:{index + 1}::/48"
