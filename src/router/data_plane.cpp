@@ -6,6 +6,7 @@
 #include "platform/log.h"
 #include "platform/memory_limit.h"
 #include "platform/random.h"
+#include "router/table_memory.h"
 
 namespace zanmere {
 namespace {
@@ -100,7 +101,8 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const RuleOptions& options,
                   .first_nonce = first_nonce,
                   .is_withdrawn = &is_withdrawn_}),
       counters_(config.worker_count),
-      outside_(config.outside) {
+      outside_(config.outside),
+      uses_dpdk_(config.dpdk.has_value()) {
   ports_->set_withdrawn(is_withdrawn);
   for (std::size_t index = 0; index < config.worker_count; ++index) {
     workers_.emplace_back(
@@ -120,7 +122,12 @@ void DataPlane::publish_snapshot(ForwardingSnapshot snapshot, bool has_new_input
   const bool was_ready = get_snapshot().get_unready_reason(now).empty();
   const Epoch first_epoch = compute_first_epoch(snapshot.authorization.correct_clock(now).wall);
   if (std::exchange(inputs_.first_epoch, first_epoch) != first_epoch || has_new_inputs) {
-    snapshot.table = std::make_shared<ForwardingTable>(inputs_, snapshot.table.get());
+    const auto previous = std::exchange(
+        snapshot.table, std::make_shared<ForwardingTable>(inputs_, snapshot.table.get()));
+    if (uses_dpdk_ && has_new_inputs) {
+      move_to_huge_pages(snapshot.table->get_addresses().get_labels(),
+                         previous->get_addresses().get_labels());
+    }
   }
   ++snapshot.serial_number;
   update_queue_secrets(snapshot, snapshot.authorization.correct_clock(now).wall);

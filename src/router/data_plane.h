@@ -150,6 +150,7 @@ class DataPlane {
   /// By worker index.
   std::vector<ForwardingCounters> counters_;
   Endpoint outside_;
+  bool uses_dpdk_;
   std::optional<gateway::KernelTable> kernel_table_;
   /// It reads the memory of `kernel_table_`.
   std::optional<KernelDropReader> kernel_drops_;
