@@ -158,6 +158,26 @@ def test_killed_and_hung_borders_lose_no_packet(lab, driver, rate):
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("driver, rate", [
+    ("memif", 3_000_000),
+    pytest.param("vhost-user", 2_000_000, marks=mark_known_issue(
+        "resends displace new packets", PacketLossError, is_deterministic=False))])
+def test_overloaded_routers_keep_delivering(lab, driver, rate):
+    duration_s = 6
+    lab.run("create", "--shape", "1x2x1", "--borders", 1, "--dpdk")
+    if driver == "vhost-user":
+        replace_memif_links_with_vhost_user(lab)
+    lab.up()
+
+    with send_load(lab, rate, duration_s) as result:
+        pass
+
+    assert result["wrong_count"] == 0, result
+    if result["sent_count"] - result["lost_count"] < MIN_DELIVERY_RATE * duration_s:
+        raise PacketLossError(result)
+
+
+@pytest.mark.long
 def test_cold_routers_lose_nothing_at_the_full_rate(lab):
     lab.up("--shape", "1x1x2", "--borders", 1, "--dpdk")
 
