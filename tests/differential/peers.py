@@ -71,8 +71,9 @@ class ReceivingPeer:
         packets = [packet for result in results for packet in result]
         assert packets or payloads.starts_with_part(payload), f"{payload=} has no packets"
         for stamp, packet in packets:
-            # A packet that was lost twice is resent with its ECN bits alone.
-            masks = (0xff, 3) if stamp & protocol.RESENT else (0xff,)
+            # The router's own resends may have their ECN bits alone. The path simulation checks
+            # which ones, because that depends on the timing.
+            masks = (0xff, 3) if stamp & protocol.RESEND_COUNT_MASK else (0xff,)
             assert traffic_class in [payloads.get_traffic_class(packet) & mask for mask in masks]
         return packets
 

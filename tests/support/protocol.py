@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 DATA, ACKNOWLEDGEMENT, PROBE, FRAGMENT = range(0x20, 0x24)
 STAMP_SIZE = 8
 RESENT, DIVERTED = 1 << 62, 1 << 61
+RESEND_COUNT_MASK = 7 << 55
 PERIOD_NS = 10_000_000_000
 FOR_EDGE, DATA_KEY = 1, 4
 NONCE_RECORD = struct.Struct("!BHQ")

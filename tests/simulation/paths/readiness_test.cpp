@@ -73,17 +73,19 @@ TEST(ReadinessTest, BorderStaysReadyWhileItsStarvedMemberSendsButAnswersNothingF
 
 TEST(ReadinessTest, LateAnswersDoNotMakeIdleMembersProbeEachOtherContinually) {
   constexpr std::size_t kOtherMemberCount = 30;
-  PathNetwork network(
-      0, {.other_member_count = kOtherMemberCount, .active_version = kProtocolVersion4});
-  network.scheduler.run_for(10s);
-  std::size_t datagram_count = 0;
-  network.faults.emplace_back([&](Transmission& sent) {
-    // All hosts are overloaded, so each datagram waits for its receiver's CPU.
-    sent.delays = {network.scheduler.draw_duration(200ms, 3s)};
-    datagram_count += sent.sender.stage == 0;
-  });
-  network.scheduler.run_for(60s);
-  EXPECT_LT(datagram_count / 60 / (kOtherMemberCount + 1), 30U) << "datagrams/s of each member";
+  for (const ProtocolVersion version : {kProtocolVersion4, kNewestVersion}) {
+    SCOPED_TRACE(+version);
+    PathNetwork network(0, {.other_member_count = kOtherMemberCount, .active_version = version});
+    network.scheduler.run_for(10s);
+    std::size_t datagram_count = 0;
+    network.faults.emplace_back([&](Transmission& sent) {
+      // All hosts are overloaded, so each datagram waits for its receiver's CPU.
+      sent.delays = {network.scheduler.draw_duration(200ms, 3s)};
+      datagram_count += sent.sender.stage == 0;
+    });
+    network.scheduler.run_for(60s);
+    EXPECT_LT(datagram_count / 60 / (kOtherMemberCount + 1), 30U) << "datagrams/s of each member";
+  }
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "simulation/paths/path_faults.h"
 #include "simulation/paths/test_seed.h"
 
@@ -170,22 +172,54 @@ TEST_P(OverloadTest, BordersAtTwiceTheirCapacityStillDeliverNinetyPercentOfIt) {
 
 INSTANTIATE_TEST_SUITE_P(Selection, OverloadTest, testing::Values(1, 3));
 
-TEST(SelectionTest, EndpointThatNeverAcknowledgesGetsOnlyProbes) {
-  // From version 5 on, it also gets the sender's nonce.
-  PathNetwork network(0, {.active_version = kProtocolVersion4});
-  PathRouter& member = network.routers.back();
-  PathNetwork::kill_router(member);
-  std::size_t probe_count = 0;
-  network.faults.emplace_back([&](const Transmission& sent) {
-    if (&sent.receiver != &member) return;
-    EXPECT_EQ(sent.datagram.bytes.size(), kTagHeaderSize);
-    ++probe_count;
-  });
-  network.scheduler.run_for(4s);
-  network.send_traffic(2s, 500us);
+TEST(SelectionTest, EndpointThatNeverAcknowledgesGetsOnlyProbesAndOneNonce) {
+  for (const ProtocolVersion version : {kProtocolVersion4, kNewestVersion}) {
+    SCOPED_TRACE(+version);
+    PathNetwork network(0, {.active_version = version});
+    PathRouter& member = network.routers.back();
+    PathNetwork::kill_router(member);
+    std::size_t datagram_count = 0;
+    std::set<const PathRouter*> nonce_senders;
+    network.faults.emplace_back([&](const Transmission& sent) {
+      if (&sent.receiver != &member) return;
+      ++datagram_count;
+      const ByteView payload = ByteView(sent.datagram.bytes).subspan(kTagHeaderSize);
+      const bool is_first_nonce = version >= kReceiverNonceVersion &&
+                                  find_nonce(payload) != kNoNonce &&
+                                  nonce_senders.insert(&sent.sender).second;
+      EXPECT_EQ(payload.size(), is_first_nonce ? sizeof(NonceRecord) : 0);
+    });
+    network.scheduler.run_for(4s);
+    network.send_traffic(2s, 500us);
 
-  EXPECT_GT(probe_count, 0);
-  EXPECT_LT(probe_count, 100);
+    EXPECT_GT(datagram_count, nonce_senders.size());
+    EXPECT_LT(datagram_count, 100);
+  }
+}
+
+TEST(SelectionTest, PacketKeepsItsDscpUntilItsSecondResend) {
+  constexpr std::uint8_t kEcnCapable = 2;
+  constexpr std::uint8_t kTrafficClass = 46 << 2 | kEcnCapable;
+  PathNetwork network(take_random_seed(), {.router_counts = {1, 1, 1, 1, 1, 1}});
+  network.is_one_way = true;
+  network.packet_sizes = {200};
+  network.routers.front().traffic_class = kTrafficClass;
+  network.scheduler.run_for(4s);
+  std::map<unsigned, std::set<std::uint8_t>> classes_by_resend_count;
+  drop_datagrams(network, [&](const Transmission& sent) {
+    if (load_tag_header(sent.datagram.bytes).type != DatagramType::kData) return false;
+    visit_stamped_packets(
+        ByteView(sent.datagram.bytes).subspan(kTagHeaderSize), [&](Stamp stamp, ByteView) {
+          if (stamp.get_resend_count() <= 2)
+            classes_by_resend_count[stamp.get_resend_count()].insert(sent.datagram.traffic_class);
+        });
+    return sent.receiver.stage == 3 && network.scheduler.draw_boolean(10);
+  });
+  network.send_traffic(8s, 5ms);
+
+  EXPECT_EQ(classes_by_resend_count,
+            (std::map<unsigned, std::set<std::uint8_t>>{
+                {0, {kTrafficClass}}, {1, {kTrafficClass}}, {2, {kEcnCapable}}}));
 }
 
 /// The parameters are the MTU and the first stage of the narrow hop.

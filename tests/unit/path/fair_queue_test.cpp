@@ -108,6 +108,25 @@ TEST_F(FairQueueTest, OneScanDropsTheOldPacketsOfAllOrigins) {
   for (const auto& [origin, count] : counts) EXPECT_EQ(origin % 2 + count, 1) << origin;
 }
 
+TEST_F(FairQueueTest, OverloadDividesTheRateWithMaxMinFairness) {
+  // In each step, 10 packets leave, and the origins offer 1, 10 and 40.
+  std::map<OriginKey, unsigned> sent_counts;
+  for (int step = 0; step < 1000; ++step) {
+    for (int index = 0; index < 10; ++index) {
+      for (const OriginKey origin : {2, 2, 2, 2, 1}) {
+        const bool is_dropped = queue_.is_overloaded(now_) && queue_.is_excess(origin);
+        is_dropped ? queue_.record_drop(now_) : add_packets(origin, 1);
+      }
+      add_packets(0, index == 0);
+      ++sent_counts[queue_.take_packet().flow_hash];
+    }
+    advance_time();
+  }
+  EXPECT_EQ(sent_counts[0], 1000);
+  EXPECT_NEAR(sent_counts[1], 4500, 10);
+  EXPECT_NEAR(sent_counts[2], 4500, 10);
+}
+
 TEST_F(FairQueueTest, NoPacketWaitsForMoreThanOneSecond) {
   add_packets(1, 2);
   add_packets(2, 1);
