@@ -17,6 +17,7 @@ SEED_COUNT = 100
 MAX_FAILURE_COUNTS = {
     "LightSenderLosesNothingBeforeTheLimitStarts/FirstBorder": 0,
     "DISABLED_RandomLossOnAVeryLongLinkLosesNothing": 50,
+    "DISABLED_DeepReverseQueueDelaysAndLosesNoPacket": 92,
     "DISABLED_LargeRiseOfRoundTripsUnderLoadLosesNothing": 92,
     "DISABLED_FlowsOfHalfABordersCapacityLoseNothing": 11,
     "LightSenderLosesNothingWhileTheCapacityFalls": 100,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "path/rate/arrival_meter.h"
 #include "tag/constants.h"
 #include "tag/receiver_nonce.h"
 
@@ -12,7 +13,7 @@ namespace {
 /// The blocks that fit an outer IPv4 packet of 576 bytes. No MTU search covers acknowledgements.
 constexpr std::uint32_t kMaxRecordBlockCount =
     (576 - kIpv4HeaderSize - kUdpHeaderSize - kTagHeaderSize - sizeof(AcknowledgementHeader) -
-     sizeof(NonceRecord)) /
+     sizeof(NonceRecord) - sizeof(ArrivalRateRecord)) /
     sizeof(std::uint64_t);
 
 /// Limits the work that a peer can cause with scattered sequence numbers.
@@ -22,6 +23,9 @@ constexpr Duration kRateInterval = std::chrono::milliseconds(250);
 /// lasts a second at any rate, or less if the stream skips sequence numbers. The size does not
 /// follow the sequence numbers, because a peer could then occupy memory with a few datagrams.
 constexpr std::uint32_t kWindowFactor = 4;
+/// The first record of an acknowledgement repeats this multiple of them, as far as they fit. A loss
+/// of all acknowledgements for half a second then causes no resend after the next one.
+constexpr std::uint32_t kReportFactor = 2;
 
 }  // namespace
 
@@ -67,7 +71,11 @@ void IncomingStream::write_acknowledgement(AcknowledgementHeader header, BootTim
   // A change of `is_ready` takes effect with the first record, so that must cover the newest
   // packets.
   const std::uint32_t highest = window_.get_highest_sequence();
-  const std::uint32_t distance = highest - std::min(std::ranges::min(lowest_sequences_), highest);
+  const std::uint32_t repeated_count =
+      std::min({kReportFactor * (interval_counts_[0] + interval_counts_[1]),
+                (kMaxRecordBlockCount - 1) * ReplayWindow::kBlockBitCount, highest});
+  const std::uint32_t distance =
+      highest - std::min(std::ranges::min(lowest_sequences_), highest - repeated_count);
   append_range((highest - std::min(distance, ReplayWindow::kSize)) / ReplayWindow::kBlockBitCount,
                highest / ReplayWindow::kBlockBitCount);
   late_blocks_.report_ranges(append_range);
