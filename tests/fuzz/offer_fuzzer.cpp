@@ -9,6 +9,9 @@
 namespace zanmere::fuzz {
 namespace {
 
+/// A frame with this selector is a request, and any other is an answer.
+constexpr std::uint8_t kRequestSelector = 255;
+
 const SigningKey kOwnKey{.public_key = {1}};
 const SigningKey kPeerKey{.public_key = {2}};
 
@@ -29,7 +32,7 @@ std::vector<Bytes> make_corpus() {
     for (const OfferPart& part : parts)
       frames.push_back({static_cast<std::uint8_t>(60 * round), encode_offer_answer(0, part)});
   }
-  return {join_frames(frames), join_frames({{0, encode_offer_request({1, 2, 3})}})};
+  return {join_frames(frames), join_frames({{kRequestSelector, encode_offer_request({1, 2, 3})}})};
 }
 
 void run_input(ByteView input) {
@@ -41,7 +44,10 @@ void run_input(ByteView input) {
     now += frame.selector * std::chrono::milliseconds(10);
     if (collector.poll(now, [&] { return Secret{0, 0, 0, 0, 0, 0, 0, ++request_count}; }))
       request_time = now;
-    std::ignore = parse_offer_request(frame.payload);
+    if (frame.selector == kRequestSelector) {
+      std::ignore = parse_offer_request(frame.payload);
+      continue;
+    }
     OfferAnswer answer = parse_offer_answer(frame.payload);
     check_invariant(encode_offer_answer(answer.challenge, answer.part) == frame.payload,
                     "a part has no byte that its border does not check");
