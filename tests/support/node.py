@@ -79,7 +79,12 @@ class Node:
         return endpoint
 
     def read_nonce(self):
-        """Returns the nonce of the router's last process, or any one if its disk is lost."""
+        """Returns the nonce of the router's last process, or any one if its disk is lost.
+
+        The disk of a router on another host is unknown too, so no data tag for it is valid.
+        """
+        if self.data_directory is None:
+            return 1
         try:
             return int((self.data_directory / "nonce").read_bytes())
         except (FileNotFoundError, ValueError):
