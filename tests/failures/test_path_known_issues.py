@@ -17,6 +17,8 @@ SEED_COUNT = 100
 MAX_FAILURE_COUNTS = {
     "LightSenderLosesNothingBeforeTheLimitStarts/FirstBorder": 0,
     "DISABLED_RandomLossOnAVeryLongLinkLosesNothing": 50,
+    "DISABLED_LargeJitterThatKeepsTheOrderLosesNothing": 10,
+    "DISABLED_LightMemberLosesNothingAmongUnequalRoundTrips": 95,
     "DISABLED_DeepReverseQueueDelaysAndLosesNoPacket": 92,
     "DISABLED_LargeRiseOfRoundTripsUnderLoadLosesNothing": 92,
     "DISABLED_FlowsOfHalfABordersCapacityLoseNothing": 11,
