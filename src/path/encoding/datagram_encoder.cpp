@@ -83,9 +83,10 @@ void DatagramEncoder::add_fragments(Channel& channel, unsigned path_index,
                   : std::span(unretained_packets_.emplace_back(kStampSize + packet.bytes.size()));
   write_stamped_packet(packet, whole.data());
   // Repetitions would prolong an overload.
-  const unsigned max_copy_count = is_retained && !channel.is_limited()
-                                      ? packet.stamp.get_resend_count() % kRewoundResendCount
-                                      : 1;
+  const unsigned max_copy_count =
+      is_retained && !channel.is_limited() && !channel.neighbor.quality.has_full_queue()
+          ? packet.stamp.get_resend_count() % kRewoundResendCount
+          : 1;
   Plan& first =
       plan_fragments(channel, path_index, whole, get_size_limit(channel, packet), max_copy_count);
   first.awaits_acknowledgement = true;

@@ -74,8 +74,11 @@ class DatagramEncoder {
 
   [[nodiscard]] static std::size_t get_size_limit(Channel& channel,
                                                   const StampedPacket& packet) noexcept {
-    return channel.outgoing.get_mtu_search().get_resend_limit(packet.stamp.get_resend_count() %
-                                                              kRewoundResendCount);
+    // A full queue explains the losses, and would drop some fragment of most packets.
+    const unsigned loss_count = channel.neighbor.quality.has_full_queue()
+                                    ? 0
+                                    : packet.stamp.get_resend_count() % kRewoundResendCount;
+    return channel.outgoing.get_mtu_search().get_resend_limit(loss_count);
   }
 
   /// What the bundler does not know about a datagram.

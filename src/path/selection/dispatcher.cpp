@@ -167,7 +167,7 @@ bool Dispatcher::try_action(const BatchContext& context, PathAction action, cons
       return try_relay_packet(context, router, packet, hop.path_offset);
     case PathAction::kReturn:
       if (packet.stamp.has_flag(Stamp::kResent)) packet.stamp.bits |= Stamp::kDiverted;
-      return try_return_packet(context, router.get_peer().side, packet);
+      return try_return_packet(context, router.get_peer().side, packet, /*is_optional=*/true);
     case PathAction::kAwaitResends:
       return try_queue_packet(*route.find_failover_queue(), packet, context.now.boot);
     case PathAction::kDrop:
@@ -360,7 +360,7 @@ bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& r
 // One link can lead to both the next hops and the siblings. The previous hop then acts as the
 // relay.
 bool Dispatcher::try_return_packet(const BatchContext& context, Side next_side,
-                                   StampedPacket packet) {
+                                   StampedPacket packet, bool is_optional) {
   if (packet.stamp.has_flag(Stamp::kReturned)) return false;
   const OwnerIndex sender = find_previous_owner(context, next_side, packet.bytes);
   if (sender == kNoOwner) return false;
@@ -368,6 +368,7 @@ bool Dispatcher::try_return_packet(const BatchContext& context, Side next_side,
   if (!route.has_routers()) return false;
   prober_.check_route(context, route);
   const Neighbor& router = route.select_router(packet.flow_hash);
+  if (is_optional && router.quality.get_shedder().has_recent_queue(context.now.boot)) return false;
   packet.stamp.mark_returning();
   return try_redirect_packet(context, router, packet);
 }

@@ -112,7 +112,9 @@ class Dispatcher {
                           StampedPacket packet);
   bool try_relay_packet(const BatchContext& context, const Neighbor& router, StampedPacket packet,
                         unsigned path_offset);
-  bool try_return_packet(const BatchContext& context, Side next_side, StampedPacket packet);
+  /// A return that `is_optional` only avoids a congestion, and so takes no link with a queue.
+  bool try_return_packet(const BatchContext& context, Side next_side, StampedPacket packet,
+                         bool is_optional = false);
   /// Sends `packet` to a `router` that its flow does not select. Returns false if that is down.
   bool try_redirect_packet(const BatchContext& context, const Neighbor& router,
                            const StampedPacket& packet, unsigned path_offset = 0);

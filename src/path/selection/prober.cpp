@@ -118,8 +118,10 @@ BootTime Prober::probe_channel(const BatchContext& context, Channel& channel) {
     probe_paths(context, channel, kAllPaths);
   if (stream.is_down()) return BootTime::max();
   const unsigned path_count = channel.neighbor.get_path_count();
+  // A full queue drops the largest datagrams first, so a search would find a narrow path.
   if (MtuSearch& search = stream.get_mtu_search();
-      search.is_round_due() && !congestion_detector_.is_congested(context.now.boot)) {
+      search.is_round_due() && !channel.neighbor.quality.has_full_queue() &&
+      !congestion_detector_.is_congested(context.now.boot)) {
     // The empty probe tells a narrow path from a silent peer.
     encoder_.add_probe(context, channel, stream.select_path(0, path_count));
     const MtuSearch::Round round = search.start_round(stream.get_usable_paths(path_count));

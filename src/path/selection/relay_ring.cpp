@@ -81,8 +81,11 @@ const Neighbor* select_offload_sibling(const NeighborTable& neighbors, Route& ro
   const std::size_t first_index = sample_number.value_or(flow_hash >> 16);
   for (std::size_t offset = 0; offset < siblings.size(); ++offset) {
     const Neighbor& sibling = *siblings[(first_index + offset) % siblings.size()];
-    const bool is_usable = sibling.is_unprobed() || (sibling.get_health() == Health::kReady &&
-                                                     !sibling.quality.has_heavy_loss(now));
+    // A relay passes the sibling's link twice, so behind a queue it displaces other packets.
+    const bool is_usable =
+        sibling.is_unprobed() ||
+        (sibling.get_health() == Health::kReady && !sibling.quality.has_heavy_loss(now) &&
+         !sibling.quality.get_shedder().has_recent_queue(now));
     if (is_usable && (sample_number || !route.relay_limiter.is_relaying(
                                            sibling.get_peer().link.peer_id, siblings.size(), now)))
       return &sibling;

@@ -284,6 +284,8 @@ void PathMonitor::expire_datagram(Channel& channel, BootTime now) {
   const auto [datagram, is_unexpected, is_reported] = neighbors_.expire_datagram(channel, now);
   if (datagram.packet_count > 0) neighbor.quality.record_loss(is_unexpected, now);
   if (datagram.packet_count > 0 && is_reported) neighbor.quality.record_reported_loss();
+  if (is_reported && !channel.outgoing.get_mtu_search().is_large(datagram.size))
+    neighbor.quality.record_small_loss(now);
   // A silent or unready peer has probably failed, which says nothing about the own link.
   if (neighbor.is_ready() && !channel.silence_probe.failure_time &&
       now < neighbor.get_last_reception_time() + kRecentReceptionTime)

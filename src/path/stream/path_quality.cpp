@@ -58,6 +58,10 @@ void PathQuality::record_round_trip(Duration sample, float utilization, BootTime
   // The first samples weigh more, because they decide whether the peer gets any further traffic.
   jitter_ += (std::min(sample - get_min_rtt(), kImpreciseMinRttMargin) - jitter_) /
              std::min(previous_sample_count_ + window_sample_count_, kJitterSampleCount);
+  // A path that has become longer and narrower differs only in that it loses no small datagram.
+  has_full_queue_ = now < small_loss_time_ + kMinRttWindow &&
+                    get_loss_ratio(now) > kHeavyLossRatio &&
+                    find_recent_round_trip() > get_min_rtt() + kMaxJitterMargin;
   // While the own worker lacks CPU time, round trips measure the scheduler and not a queue.
   shedder_.record_sample(utilization, is_own_worker_starved_ ? get_min_rtt() : sample,
                          get_min_rtt(), now);

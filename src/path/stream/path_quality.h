@@ -31,6 +31,8 @@ class PathQuality {
   void record_loss(bool is_unexpected, BootTime now) noexcept;
   /// Follows `record_loss` if an acknowledgement has shown that the datagram is missing.
   void record_reported_loss() noexcept { ++reported_loss_count_; }
+  /// Follows `record_loss` if no path MTU can explain the loss.
+  void record_small_loss(BootTime now) noexcept { small_loss_time_ = now; }
   /// While the own worker lacks CPU time, round trips measure the scheduler and not the distance.
   void set_own_worker_starved(bool is_starved) noexcept { is_own_worker_starved_ = is_starved; }
   [[nodiscard]] bool is_own_worker_starved() const noexcept { return is_own_worker_starved_; }
@@ -71,6 +73,9 @@ class PathQuality {
   /// Returns whether the last three samples show a long queue that still grows. A longer path or a
   /// stall raises only one sample above its predecessor.
   [[nodiscard]] bool has_growing_queue() const noexcept;
+  /// Returns whether the latest samples show a standing queue that drops many datagrams. A channel
+  /// can be too sparse for a rate limit, but many such channels sustain an overload with copies.
+  [[nodiscard]] bool has_full_queue() const noexcept { return has_full_queue_; }
   /// Returns whether there are enough samples to conclude that the peer is distant.
   [[nodiscard]] bool is_min_rtt_known() const noexcept;
   /// Returns whether the min_rtt clearly exceeds `other_min_rtt`. The margin is smaller if it
@@ -116,9 +121,11 @@ class PathQuality {
   BootTime decay_time_;
   unsigned reduced_weight_ = kFullWeight;
   BootTime reduction_time_;
+  BootTime small_loss_time_ = BootTime::min();
   BootTime congestion_report_time_ = BootTime::min();
   BootTime any_report_time_ = BootTime::min();
   bool is_own_worker_starved_ = false;
+  bool has_full_queue_ = false;
   LoadShedder shedder_;
 };
 

@@ -158,7 +158,8 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
     return;
   // Few packets are lost twice, so this costs little, and it shortens the longest delays.
   if (stamp.get_resend_count() > 1 && !lost.was_acknowledged && !router.is_limited() &&
-      !route->is_waiting() && !congestion_detector_.is_congested(now)) {
+      !router.quality.has_full_queue() && !route->is_waiting() &&
+      !congestion_detector_.is_congested(now)) {
     dispatcher_.send_redundant_copy(context, router, packet, path_offset);
   }
 }
