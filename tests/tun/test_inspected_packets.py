@@ -64,3 +64,20 @@ def test_spoofed_icmp_error_diverts_no_tagged_packet_to_its_link(testbed, pair):
             sender.sendto(build_ip_packet(source, destination, protocol, message), (destination, 0))
 
         pair.alpha.host.ping(destination)
+
+
+def test_inspection_on_trial_loses_no_tagged_packet_after_the_enforcement(pair):
+    (prefix,), sender, server = parse_networks("203.0.113.0/24"), pair.alpha.host, pair.beta.host
+    pair.alliance.administer("prefix", "add", pair.beta.name, prefix, "--trial")
+    server.run("ip", "address", "add", prefix[1], "dev", "lo")
+    pair.beta.announce_prefix(prefix)
+    service = str(prefix[1]), PORT
+
+    with (open_receiver(server, PORT) as receiver,
+          open_sender(pair.non_member, 4, sender.addresses[4], PORT) as bare_socket,
+          open_sender(sender, 4, sender.addresses[4], PORT) as tagged_socket):
+        bare_socket.sendto(b"bare", service)
+        pair.alliance.administer("prefix", "enforce", pair.beta.name)
+        tagged_socket.sendto(b"tagged", service)
+
+        assert receive_datagrams(receiver, 2) == [b"bare", b"tagged"]

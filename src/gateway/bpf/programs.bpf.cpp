@@ -77,7 +77,6 @@ BPF_GLOBAL int filter_outside_arrival(__sk_buff* buffer, const Packet* packet,
   }
   if (!is_listed) return drop_packet(buffer, packet->size, DropReason::kNoRoute);
   diversion.link = *link;
-  diversion.is_final = has_enforced_destination(decisions);
   return divert_packet(buffer, packet, &diversion);
 }
 
@@ -110,8 +109,7 @@ BPF_GLOBAL int filter_inside_arrival(__sk_buff* buffer, const Packet* packet,
   if (flags != 0 &&
       is_passed(decide_host_input(buffer, *packet, link->role, flags, decisions, true), *packet))
     return admit_packet(buffer, mark, index);
-  const Diversion diversion{*link, decision, /*is_egress=*/false, /*is_from_inside=*/true,
-                            has_enforced_destination(decisions)};
+  const Diversion diversion{*link, decision, /*is_egress=*/false, /*is_from_inside=*/true};
   return divert_packet(buffer, packet, &diversion);
 }
 
@@ -211,10 +209,13 @@ BPF_SECTION("tc") int zanmere_ingress(__sk_buff* buffer) {
     // br_netfilter runs the host's prerouting chains between a port and its bridge.
     if (link.is_bridge && (buffer->tc_index & ~7U) == (kUncheckedIndex | kFromPortIndex))
       return TC_ACT_UNSPEC;
+    // NAT has turned a frame for another station into one for this host.
+    if (link.is_bridge && buffer->tc_index == kFromPortIndex && buffer->pkt_type == PACKET_HOST)
+      return drop_packet(buffer, buffer->len, DropReason::kNoRoute);
     buffer->mark &= ~kMarkMask;
     buffer->tc_index = 0;
     if (link.is_port && buffer->pkt_type == PACKET_OTHERHOST && !has_mac_address(buffer, 0, link))
-      return admit_packet(buffer, kCheckedMark, 0);
+      return admit_packet(buffer, kCheckedMark, is_upstream_role(link.role) ? kFromPortIndex : 0);
     // Another device gets the frame, and has a role of its own.
     if (link.is_port ? link.role == LinkRole::kUnlisted : buffer->pkt_type == PACKET_OTHERHOST)
       return TC_ACT_UNSPEC;
@@ -275,8 +276,8 @@ BPF_SECTION("tc") int zanmere_egress(__sk_buff* buffer) {
       parse_packet(buffer, &packet) != kIpPacket || packet.is_link_scope)
     return TC_ACT_UNSPEC;
   buffer->mark &= ~kMarkMask;
-  if (!has_input_link &&
-      (!packet.is_fragment || index < kUncheckedIndex || index > kValidatedIndex))
+  const bool may_be_fragment = packet.is_fragment || (packet.features & kOptions) != 0;
+  if (!has_input_link && (!may_be_fragment || index < kUncheckedIndex || index > kValidatedIndex))
     return link.role != LinkRole::kUnlisted ? filter_host_output(buffer, &packet, &link)
                                             : TC_ACT_UNSPEC;
   if (origin == LinkRole::kUnlisted) return drop_packet(buffer, packet.size, DropReason::kNoRoute);

@@ -24,9 +24,7 @@ struct ResumePoint {
   LinkEntry link;
   /// At the egress of an Ethernet link: both MAC addresses.
   __u8 mac_addresses[2 * ETH_ALEN];
-  __u16 is_egress;
-  /// The `PacketIndex` with which the packets continue.
-  __u16 index;
+  __u32 is_egress;
 };
 
 /// What one CPU may still send to the router in the current interval.
@@ -61,7 +59,7 @@ enum PacketIndex : __u16 {
   kUnenforcedIndex,
   /// The router has returned it.
   kValidatedIndex,
-  /// Added to these: the program of a bridge's port has decided.
+  /// Added to these if a bridge's port has decided. Alone, it marks a frame for another station.
   kFromPortIndex = 8,
 };
 
@@ -117,18 +115,12 @@ struct Diversion {
   Decision decision;
   bool is_egress;
   bool is_from_inside;
-  /// Nothing checks the packet again after the router has returned it.
-  bool is_final = true;
 };
 
 BPF_INLINE void store_resume_point(__sk_buff* buffer, const Packet& packet,
                                    const Diversion& diversion) {
   const FlowKey key = make_flow_key(packet);
-  ResumePoint point{read_boot_clock_ns() + 3 * kSecondNs,
-                    diversion.link,
-                    {},
-                    diversion.is_egress,
-                    diversion.is_final ? kValidatedIndex : kUnenforcedIndex};
+  ResumePoint point{read_boot_clock_ns() + 3 * kSecondNs, diversion.link, {}, diversion.is_egress};
   if (diversion.is_egress && diversion.link.is_ethernet)
     call_helper<BPF_FUNC_skb_load_bytes>(buffer, 0, point.mac_addresses, 2 * ETH_ALEN);
   call_helper<BPF_FUNC_map_update_elem>(&resume_points, &key, &point, __u64{BPF_ANY});
@@ -193,14 +185,18 @@ BPF_INLINE int resume_packet(__sk_buff* buffer) {
       table->generation = table->lease_deadline_ns = table->process_deadline_ns = 0;
     return TC_ACT_SHOT;
   }
-  ResumePoint point{.mac_addresses = {2, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 1},
-                    .index = kValidatedIndex};
+  ResumePoint point{.mac_addresses = {2, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 1}};
   const auto* stored = find_map_value<const ResumePoint>(&resume_points, make_flow_key(packet));
-  const bool is_resumed = stored != nullptr && read_boot_clock_ns() < stored->expiry_time_ns;
-  if (is_resumed) point = *stored;
-  buffer->tc_index = point.index;
+  buffer->tc_index = kValidatedIndex;
+  // A router that has paused returns its queue late. After a lease of 15 s, it drops it instead.
+  if (stored != nullptr && read_boot_clock_ns() < stored->expiry_time_ns + 15 * kSecondNs) {
+    PairDecisions decisions{};
+    find_decisions(&packet, false, &decisions);
+    if (!has_enforced_destination(decisions)) buffer->tc_index = kUnenforcedIndex;
+  }
   __u32 mark = kCheckedMark;
-  if (is_resumed) {
+  if (stored != nullptr && read_boot_clock_ns() < stored->expiry_time_ns) {
+    point = *stored;
     if (point.link.role == LinkRole::kCustomer) mark = kRouteLookupMark;
   } else if (buffer->ifindex == settings.inside_device_index) {
     point.link = settings.delivery_links[hide_value(packet.is_ipv6) & 1];
