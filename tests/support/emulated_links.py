@@ -1,7 +1,8 @@
 """Gives the links between a lab's routers a capacity, a delay and faults, without `netem`.
 
 The datagrams leave the loopback device through a TUN device, and a thread writes them back when
-they are due. It carries about 50,000 datagrams per second. Use it only in a private namespace.
+they are due. Every datagram to a link's receiver passes that thread, also from other senders, so
+keep their sum below 15,000 per second on a busy machine. Use it only in a private namespace.
 """
 
 import contextlib
@@ -72,7 +73,7 @@ class Link:
 
 
 class EmulatedLinks(BackgroundTask):
-    """`max_lateness_s` shows whether the thread's own stalls have distorted a result."""
+    """`max_lateness_s` is the thread's longest stall. It omits the wait in the device's queue."""
 
     def __init__(self):
         self.max_lateness_s = 0
