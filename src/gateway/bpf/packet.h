@@ -23,6 +23,7 @@ struct Packet {
   /// The caller of `parse_packet` sets this one.
   bool has_ethernet_header;
   bool is_ipv6;
+  /// It is also set if a second IPv6 extension header could hide that of a fragment.
   bool is_fragment;
   /// The destination is multicast, broadcast or link-local, so the kernel does not forward it.
   bool is_link_scope;
@@ -124,15 +125,16 @@ BPF_GLOBAL int parse_packet(__sk_buff* buffer, Packet* packet) {
     packet->destination = {{words[6], words[7], words[8], words[9]}};
     packet->transport.protocol = bytes[6];
     packet->is_ipv6 = true;
-    packet->is_fragment = bytes[6] == 44;
     packet->is_link_scope = bytes[24] == 0xff || (bytes[24] == 0xfe && bytes[25] >> 6 == 2);
     header_size = 40;
     payload_size = load_big_u16(bytes + 4);
-    __u8 next_header = bytes[6];
-    __u8 fragment_header[8];
-    if (packet->is_fragment && payload_size >= 8 && load_bytes(buffer, 40, fragment_header, 8))
-      next_header = fragment_header[0];
-    if (is_extension_header(next_header)) packet->features = kOptions;
+    if (is_extension_header(bytes[6])) {
+      __u8 extension[8];
+      const bool has_second = payload_size < 8 || !load_bytes(buffer, 40, extension, 8) ||
+                              is_extension_header(extension[0]);
+      packet->is_fragment = bytes[6] == 44 || has_second;
+      if (bytes[6] != 44 || has_second) packet->features = kOptions;
+    }
   } else {
     return kOtherProtocol;
   }

@@ -276,8 +276,8 @@ BPF_SECTION("tc") int zanmere_egress(__sk_buff* buffer) {
       parse_packet(buffer, &packet) != kIpPacket || packet.is_link_scope)
     return TC_ACT_UNSPEC;
   buffer->mark &= ~kMarkMask;
-  const bool may_be_fragment = packet.is_fragment || (packet.features & kOptions) != 0;
-  if (!has_input_link && (!may_be_fragment || index < kUncheckedIndex || index > kValidatedIndex))
+  if (!has_input_link &&
+      (!packet.is_fragment || index < kUncheckedIndex || index > kValidatedIndex))
     return link.role != LinkRole::kUnlisted ? filter_host_output(buffer, &packet, &link)
                                             : TC_ACT_UNSPEC;
   if (origin == LinkRole::kUnlisted) return drop_packet(buffer, packet.size, DropReason::kNoRoute);
