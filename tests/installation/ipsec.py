@@ -1,9 +1,9 @@
-"""IPsec tunnels that end on a TUN gateway. They need a kernel with ESP, such as Debian's."""
+"""IPsec and VRFs on a TUN gateway. They need a kernel that has both, such as Debian's."""
 
 import pytest
 
 from carrier.gateways import TunGateway
-from carrier.host_traffic import (check_flows, create_flows, create_forbidden_flows,
+from carrier.host_traffic import (UDP_PORT, check_flows, create_flows, create_forbidden_flows,
                                   create_two_way_flows)
 from carrier.network import VERSIONS
 from carrier.testbed import CarrierTestbed
@@ -68,3 +68,33 @@ def test_xfrm_interface_is_validated_like_any_upstream_link_after_reboot(pair):
     check_flows(create_two_way_flows(remote, pair.beta.host)
                 + create_forbidden_flows(remote, pair.beta.host, pair.alpha.host.addresses),
                 duration_s=5, rate_per_flow=RATE_PER_FLOW)
+
+
+def test_transport_mode_reaches_the_gateway(pair):
+    """The kernel passes the decrypted packet through the prerouting hook again."""
+    sender, host = pair.non_member, pair.beta.gateway.host
+    for version in VERSIONS:
+        template = ("src", sender.addresses[version], "dst", host.addresses[version],
+                    "proto", "esp")
+        for end, direction in (sender, "out"), (host, "in"):
+            end.run("ip", "xfrm", "state", "add", *template, "spi", 1000, *ENCRYPTION)
+            end.run("ip", "xfrm", "policy", "add", *template[:4], "proto", "udp", "dport", UDP_PORT,
+                    "dir", direction, "tmpl", *template)
+
+    check_flows(create_flows(sender, host), duration_s=5, rate_per_flow=RATE_PER_FLOW)
+
+
+def test_management_link_in_a_vrf_reaches_its_addresses(pair):
+    """A VRF also passes a packet through the prerouting hook twice."""
+    gateway, neighbor = pair.beta.gateway, pair.non_member
+    gateway.host.run("ip", "link", "add", "management", "up", "type", "vrf", "table", 10)
+    gateway.host.run("ip", "link", "add", "console", "up", "master", "management", "type", "veth",
+                     "peer", "console", "netns", neighbor.namespace)
+    neighbor.run("ip", "link", "set", "console", "up")
+    for host, suffix in (gateway.host, 1), (neighbor, 2):
+        for address in f"192.168.9.{suffix}/24", f"fd00:9::{suffix}/64":
+            host.run("ip", "address", "add", address, "dev", "console")
+    gateway.set_up()
+
+    for address in "192.168.9.1", "fd00:9::1":
+        neighbor.ping(address)
