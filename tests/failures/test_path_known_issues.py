@@ -19,6 +19,7 @@ MAX_FAILURE_COUNTS = {
     "DISABLED_RandomLossOnAVeryLongLinkLosesNothing": 50,
     "DISABLED_LargeJitterThatKeepsTheOrderLosesNothing": 10,
     "DISABLED_LightMemberLosesNothingAmongUnequalRoundTrips": 95,
+    "DISABLED_SlightLastingExcessBuildsNoLongBacklog": 100,
     "DISABLED_DeepReverseQueueDelaysAndLosesNoPacket": 92,
     "DISABLED_LargeRiseOfRoundTripsUnderLoadLosesNothing": 92,
     "DISABLED_FlowsOfHalfABordersCapacityLoseNothing": 11,

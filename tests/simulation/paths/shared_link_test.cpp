@@ -25,6 +25,18 @@ TEST(SharedLinkTest, DISABLED_LargeJitterThatKeepsTheOrderLosesNothing) {
   EXPECT_EQ(network.describe_losses(), "");
 }
 
+// TCP grows as slowly, and does not stop before it loses a packet.
+TEST(SharedLinkTest, DISABLED_SlightLastingExcessBuildsNoLongBacklog) {
+  LinkedNetwork network(take_random_seed(), {.router_counts = {1, 1, 1, 1, 1, 1}});
+  network.set_hop(2, {.delay = 50ms, .jitter = 3ms, .capacity = 2000, .max_queue_delay = 100ms});
+  network.send_load(2s, 1600);
+  network.send_load(10s, 2030);
+  const Duration start_time = network.scheduler.get_time();
+  network.send_load(10s, 2030);
+
+  EXPECT_LT(network.get_max_delay(start_time) / 1ms, 50 + 200);
+}
+
 TEST(SharedLinkTest, DISABLED_LightMemberLosesNothingAmongUnequalRoundTrips) {
   constexpr int kCapacityPps = 4000;
   LinkedNetwork network(take_random_seed(), {.other_member_count = 1});
