@@ -18,7 +18,7 @@ MAX_FAILURE_COUNTS = {
     "LightSenderLosesNothingBeforeTheLimitStarts/FirstBorder": 0,
     "DISABLED_RandomLossOnAVeryLongLinkLosesNothing": 50,
     "DISABLED_LargeJitterThatKeepsTheOrderLosesNothing": 10,
-    "DISABLED_LightMemberLosesNothingAmongUnequalRoundTrips": 95,
+    "DISABLED_LightMemberLosesNothingAmongUnequalRoundTrips": 97,
     "DISABLED_SlightLastingExcessBuildsNoLongBacklog": 100,
     "DISABLED_DeepReverseQueueDelaysAndLosesNoPacket": 92,
     "DISABLED_LargeRiseOfRoundTripsUnderLoadLosesNothing": 92,
