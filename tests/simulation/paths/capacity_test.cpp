@@ -137,7 +137,7 @@ TEST(CapacityTest, LightFlowsAreMovedForHeavyOnes) {
   EXPECT_LT(std::ranges::max(measurement.rates_pps), 0.88 * 1500);
 }
 
-// An open bug, which tests/failures/test_path_known_issues.py runs.
+// It is slow, so only tests/failures/test_path_known_issues.py runs it.
 TEST(CapacityTest, DISABLED_FlowsOfHalfABordersCapacityLoseNothing) {
   BorderNetwork network(std::vector(6, 1500));
   network.add_heavy_flows(31);
