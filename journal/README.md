@@ -99,6 +99,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [Deterministic simulation and fuzzing](design/simulation.md)
 - [Checking the promises from outside](design/history-checker.md)
 - [The differential test](design/differential-test.md)
+- [Independent test of rate control, failover and direct peering](testing/paths-and-peering.md)
 - [A testbed that is deployed like a carrier's network](design/carrier-testbed.md)
 - [The duration of `make test`](design/test-duration.md)
 - [Expected failures that can fail](design/expected-failures.md)
