@@ -87,8 +87,8 @@ have become ordinary tests. These unit tests inspected deleted code:
 `test_differential.py` now accepts the DSCP value 0 for a resent packet, which replaces the class losses. `EndpointThatNeverAcknowledgesGetsOnlyProbes`
 runs at version 4, because version 5 also sends such an endpoint the nonce. All other path simulations ran at version 1, and now run at the newest.
 
-A second developer (a model) checked, by reading, that the list has every deleted test and that each successor exists. Two other tests have become weaker.
-The differential test accepts DSCP 0 on every resent packet, and no test bounds what a silent endpoint gets at version 5.
+A second developer (a model) checked, by reading, that the list has every deleted test and that each successor exists.
+Three other tests had become weaker, and are [strict again](../testing/paths-and-peering.md#review-of-changed-tests).
 
 ## Measurements of the first version
 

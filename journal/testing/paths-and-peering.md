@@ -46,7 +46,7 @@ The first four have an expected failure in `test_path_known_issues.py`.
 | Four CUBIC connections fill a link with a round trip of 40 or 100 ms, on real processes | Their round trip rises to 570 and 1,000 ms. Goodput and other members are unaffected. | 70 and 190 ms | `FairQueue::update_state` restarts its timer at any fall between two checks, so slow growth never counts. Comparing with the cost at the timer's start is untried. |
 | Jitter of 100 ms that keeps the order | 10 of 100 seeds lose up to 16% | 0 of 5 | As above for 40 ms |
 | A reverse flood fills a queue of 300 ms | 92 of 100 seeds are late, by up to 1.5 s, and 2 lose packets | All 8 seeds lose some | The first timeouts precede the longer timeout. The channel stays down for a round trip, and the held resends then overflow the link. |
-| Nine channels with round trips of 20 to 220 ms overload one link | A light member loses up to 20 of 1,200 packets | About twice as many | Not analysed |
+| Nine channels with round trips of 20 to 220 ms overload one link | A light member loses up to 20 of 1,200 packets | About twice as many, in a similar case | Not analysed |
 | The capacity returns after a fall to a tenth, with a round trip of 200 ms | Drops continued for 2.5 s. Later changes halved their number. | Under 1 s | The step doubles from 1/64, once per round trip. |
 | Two equal senders share a link, on real processes | In one run, their parts went from about half each to 9% and 96% of the offered rates within 5 s | About half each | Seen once, and not reproduced |
 
