@@ -2,7 +2,7 @@
 
 No patch belongs to this entry.
 
-1. No independent tester has tried to break the nonce, the records of passing routers, the follower's rule, the rule for a router's own host or the imports.
+1. An [independent tester](../testing/gateway-and-keys.md) has only read the follower's rule.
 2. `resolve_claims` calls `RangeSet::select_overlapping` for each participant, which took a third of the ledger's time with about 500 of them.
 3. A trial behind a firewall that blocks some peers is still a known issue. [Its entry](../bugs/addresses/trial-behind-firewall.md) has a rule that would mend most of it.
 4. No test covers the delayed settlement in `restrict_report`, or `prefix enforce` beside nodes of 0.4.0.
