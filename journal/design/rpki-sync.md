@@ -56,7 +56,7 @@ It was saved again in 26 ways. 12 gave the same result, and the others were refu
 ## The export of 2025-07-20
 
 `bench/sync.py` serves its 723,521 rows with StayRTR. The members have no routers, so a time ends when the last change is saved. Each row is one run,
-on a machine that ran much other work.
+on a machine that ran much other work unless it says otherwise.
 
 | Version | Networks | First sync | Later change |
 |---|---|---|---|
@@ -64,7 +64,28 @@ on a machine that ran much other work.
 | First | 3,000 in one alliance | No plan after 50 s | |
 | Planning only changed blocks and involved participants | 1,500 in one alliance | Over 70 s | |
 | Also fewer log lines, and one check of the exclusions per request | The 200 largest in one alliance | 13.9 s | 0.8 to 1.1 s |
+| The same | 3,000 in one alliance, on 8 CPUs at a load average of 100 | 149 s | 3.5 to 8.9 s |
+| The same | 3,000 in four regions, likewise | Incomplete after 220 s, of which 54 to 70 s for StayRTR's records | |
+| Transitions applied together; stages derived once for each plan | 3,000 in one alliance, on 32 CPUs beside only the next row, under `perf` | 25.8 s | 1.0 to 1.2 s |
+| The same | 3,000 in four regions | 24.5 s | |
 
-The last run has 250,647 prefixes, and the independent check found no violation. The rows differ in shape and load, so they do not show what each change
-gains. **The present version has not been timed with three levels or 3,000 networks.** I guessed twice, wrongly, that one search of the ledger was
-linear. Profiles then showed 85% of the sync's time in logging its notes, and most of the registry's in `collect_exclusions`, which ran once for each participant.
+With 3,000 networks, 422,317 prefixes get an owner and 43,896 are listed as unprotected, as after 3,000 imports. The rows differ in shape and load, so they do not
+show what each change gains. Profiles do:
+
+| Cause | Part of the CPU time | Afterwards |
+|---|---|---|
+| The sync logged each note. | 85% of the sync | |
+| `collect_exclusions` ran once for each participant. | Most of the registry | 5 to 8% |
+| A region starts one transition for each member. `compute_detached_target` applied them one at a time, and the leader's preview called it for each member. | 34% of the nodes, and 15% of the sync | 5% of the nodes |
+
+I guessed three times, wrongly, that a search of the ledger was the cause. The last guess was `resolve_claims`, which has 9 to 14%. In one alliance, the largest part that remains
+is `select_involved`, which compares each member's blocks with every other's, and takes about 5 s.
+
+A region's step was once refused because its delegation was not settled, although the state of its plan had shown it so. The retry after 15 s would have been most of the
+time. Retries now start after 1 s.
+
+### Prefixes of two members below one child
+
+Through three levels, the check first reported 7,274 prefixes as "protected although another AS may use it". A parent's file has one list of ASes for a child, so a prefix with ROAs for two
+of them looks like one network's, and is delegated. The region sees two members, and registers it for neither. The prefix thus has no owner and stays announced, in which stage every router passes it
+natively. The benchmark now checks the addresses that have an owner or a higher stage. Leaving such prefixes out at the parent would instead block those of a member with two ASes.
