@@ -34,7 +34,7 @@ MAX_FAILURE_COUNTS = {
     "LimitEndsWithinEightSeconds/2": 0,
     "LimitEndsWithinSixSecondsOfARepair/7": 0,
     "LimitFromABurstDropsNothingWhileSiblingsHaveCapacity/2": 4,
-    "CapOnOneSideOfABorderLosesNothing": 2,
+    "CapOnOneSideOfABorderLosesNothing": 0,
     "LosesAndDuplicatesNothing/CappedLink80": 1,
     "LosesAndDuplicatesNothing/LowCapacity2": 1,
     "RandomFaultsTest.LoseNothing/2": 2,

@@ -230,7 +230,8 @@ bool Dispatcher::try_divert_packet(const BatchContext& context, const Hop& hop,
     // Limits towards two participants hide the loss that a full link of this border would cause.
     const std::span siblings = neighbors_.get_siblings();
     const auto full = std::ranges::find_if(siblings, [&](const Neighbor* other) {
-      return other->is_limited() || other->quality.has_heavy_loss(context.now.boot);
+      return other->is_limited() || other->quality.has_heavy_loss(context.now.boot) ||
+             other->quality.get_shedder().has_recent_queue(context.now.boot);
     });
     if (full != siblings.end()) {
       congestion_detector_.record_loss(router.get_peer().owner, context.now.boot);
