@@ -101,6 +101,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [The differential test](design/differential-test.md)
 - [Independent test of rate control, failover and direct peering](testing/paths-and-peering.md)
 - [The gateway and the fixes of P1](testing/gateway-and-keys.md)
+- [Independent test of registries, filters and imports](testing/registries-and-tools.md)
 - [A testbed that is deployed like a carrier's network](design/carrier-testbed.md)
 - [The duration of `make test`](design/test-duration.md)
 - [Expected failures that can fail](design/expected-failures.md)
