@@ -23,7 +23,8 @@ class ReceivingPeer:
         # A valid header of a datagram for `router`.
         self.header = protocol.parse_header(keys.build_bundle(router, []))
         self._router = router
-        self._own_nonce = secrets.randbits(63) + 1
+        # The peer's real process still runs, and can announce its nonce to `router` at any time.
+        self._own_nonce = keys.node.read_nonce()
         self._reassembler = payloads.Reassembler()
         self._sequences = collections.defaultdict(set)
         # By stream: the newest header that has not been acknowledged.
