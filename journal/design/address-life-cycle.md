@@ -147,3 +147,42 @@ of 3,000 members. Ten of its routers have been dead for longer than a lease. The
 | Share; unshare | 0.3; 0.2 | |
 | Transfer, before it had a [switch time](transfer-switch.md) | 2.2 | 1.5 s for packets in flight |
 | Leave | 2.7 | 1.5 s for packets in flight |
+
+## The rules of ownership in 0.5.0
+
+- Addresses that change owner are in **quarantine**, with no owner, until the withdrawal is settled in
+  the alliance and below the previous owner, and the leases of routers revoked there have ended.
+- Addresses that are added without a trial are enforced at once, and in quarantine until each child reports
+  that this is settled in its whole subtree. The root first asks every registry whether it works
+  (`ReachabilityProbe`). An unreachable region thus blocks new address space, but no join inside an old one.
+  From version 5, grants list the quarantined addresses as pending. All levels can then register them and start the member's router during that one wait.
+- A child that is added again has no addresses until it has settled a new grant. Meanwhile its borders compare their two states,
+  and send a `GrantNotice` to the routers below. Those treat the sources that most borders list as enforced.
+- Withdrawn addresses stay protected and do not fall back to a covering prefix until `prefix release`.
+- A registry does not know its children's members. Before it takes addresses from a child, it asks whether a
+  member below owns them (`UsageProbe`).
+- An exclusion travels upwards in the children's reports, and the root lowers it to announced. Only then does it lose its owner, from the
+  root down, and its protection.
+- An import withdraws a member's prefix by excluding it first. The registry then moves it to the member's native prefixes.
+- The **holder** of an address is its owner, or would be without exclusions and quarantines. Rights to send and prepared
+  transfers end whenever the holder changes other than by a transfer.
+- Grants name the prefixes of transfers and shares, so a child can report the addresses in them that have another holder.
+  The right to send takes effect after that report.
+- Grants also name the addresses whose transfer is accepted. Their holder no longer changes them, and reports once more before they move.
+
+The root also decides each address's [stage](../../docs/life-cycle.md#stages). A lower alliance sends it a request in
+its reports, which each parent applies once. Every step that waits for something is a `Transition` in the
+state. A grant acknowledges the child's requests, has the target stages of its addresses, and lists the child's addresses that are still in a
+transition further up. So an address is **unsettled** without a gap until its change is in force
+everywhere, and a command completes when its addresses are settled.
+
+A further sender has its addresses as `sendable`, and so does each participant that leads to it. A transfer
+first makes a prefix `receivable` for the two participants that lead to the old and the new owner, in each
+alliance between them. No router returns a packet to where it came from. So every packet reaches one of the
+two, in whatever order the routers learn of the move, and no quarantine is needed.
+
+Each owner has its own duplicate filter, so all copies of a packet must reach the same one. One participant chooses the
+packet's direction, in the alliance where the packet joins the path between the owners. Once the move is settled there,
+the leader publishes a **switch time**, and routers compare it with the time in the packet's stamp. The leader derives that
+time from the median of its routers' clocks. A child reports the move as settled only when its routers have the switch
+time, and both owners keep receiving for 7.5 s after the last such report.

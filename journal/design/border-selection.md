@@ -128,3 +128,37 @@ Each figure is one run of 4 s. One worker lost nothing. The pause would add its 
 A border host with 8 virtual CPUs then showed the cause. At 300,000 packets/s and above, the tunnel's one main thread used 93 to
 100% of a CPU with 1, 2 and 4 workers, and also under a plain UDP relay, while over 4 CPUs were idle. Over loopback on the same host,
 one worker saturated at 2.0 to 2.5 million packets/s and two at 4.8 to 5.1 million. With four, the benchmark's sink was the limit.
+
+## The order of preferences in 0.5.0
+
+All routers of a participant are active. A sender divides its flows among them, and keeps each flow on
+one router. It applies these preferences in order:
+
+1. It sends packets only to a router that acknowledges. A new endpoint must first answer a probe
+   of 40 bytes, so nobody can register a stranger's address and direct traffic there.
+2. It prefers routers that are ready, and among them those that are not drained.
+3. It withholds flows from a router that [nears its capacity](../../docs/failover.md#load).
+4. It moves flows away from a router to which it loses over 0.4% of the datagrams. They return within 4 s of the last loss.
+5. It prefers the routers with the shortest round trip. Routers count as equally near if they differ by less than 5%
+   plus a margin. The margin is 0.75 to 8 ms, depending on the jitter.
+
+A border passes its packets to a sibling if the way through that sibling is clearly shorter, or if its own link loses over
+15% and the sibling's does not. If the links to its siblings are congested too, it returns repeatedly lost packets to the
+previous hop, which moves its flows if another border is unaffected. No router knows the
+distances beyond its next participant. It therefore cannot tell which of two equally near borders is nearer to the destination.
+
+A router is ready while it holds its leases, its clock is valid, its key is in use, and it has run for
+3 s. If it has peers, one of them must also answer. A border needs one on each side.
+
+All flows to a peer's worker use one UDP source port, which saves CPU time. From
+[`multipath_threshold_mbps`](../../docs/configuration.md) on, they use several, so that equal-cost links share them.
+
+### Load
+
+Each router reports the utilization of its workers to its senders. The senders also measure the queue on the
+way to it, because a link can be the limit too. The target load is 80%, or the mean of the participant's routers if that is higher.
+
+A sender moves flows away from a router above the target within about a second. They go to the nearest routers with spare capacity.
+They return within 20 s once the load has fallen.
+
+Routers of unequal size thus need no setting. A near router keeps what it can carry, and only the rest goes to another site.

@@ -86,3 +86,38 @@ Neither of these breaks P1, because the packet stays bare and the destination's 
   write of `ip6 ecn set ce`. The test now writes two bytes, and checks the outer header too.
 - The BGP test numbered a transit link from a member's prefix without telling that member, whose gateway then
   routed its datagrams inwards.
+
+## Topology and coverage in 0.5.0
+
+`tests/carrier/` deploys Zanmere in network namespaces as a carrier would. It uses the commands of the
+[enrolment guide](../../docs/enrolment.md) and `zanmere-gateway`, and not the lab. Its hosts exchange real TCP, UDP
+and DNS traffic. Each test builds its own testbed from as many of these parts as it needs:
+
+           non-member -----+                         +-- registries and borders
+                           |                         |
+    alpha -- gateway -- transit west ==== transit east -- gateway -- provider -- gateway -- customer
+      |                                              |
+      +----- gateway --------------------------------+
+
+| File | Checks |
+|---|---|
+| `test_federation.py` | Traffic crosses three levels under a spoofed flood. |
+| `test_back_ends.py` | One packet suite passes on sockets, TUN devices and DPDK, and between each two of them. |
+| `test_dpdk.py` | Tests of the other files pass with DPDK gateways and borders on AF_XDP. `tests/dpdk/` has those that are for DPDK only. |
+| `test_host_tools.py` | A gateway stays closed and repairs itself when its programs, tables or devices are removed. |
+| `test_links.py` | Every listed link is validated, an unlisted one passes nothing, and flows leave a failed inside link. |
+| `test_spoofing.py` | A source that is wrapped in UDP, or embedded in an IPv6 address, does not pass. |
+| `test_exceptions.py` | Link-local addresses, source routes and the host device carry no spoofed packet. |
+| `test_neighbor_routers.py` | A DPDK router passes its neighbours' ICMP errors and link protocols, and works in an aggregated link. |
+| `test_narrow_paths.py` | Traffic crosses a narrow path that drops fragments and ICMP. |
+| `test_customers.py` | A member can be another member's customer. |
+| `test_infrastructure.py` | Replicas, borders, BGP neighbours and transit routers can have members' addresses. |
+| `test_multihoming.py` | Members with two gateways lose and duplicate nothing on faulty transit links. |
+| `test_routing.py` | BIRD and FRR move traffic away from a failed, drained or stopping router. `make setup-test` unpacks both. |
+| `test_withdrawal.py` | A withdrawal from routing blocks only routing sessions, and never a router's next lease. |
+| `test_setup.py` | The set-up keeps the host's other configuration, and can be undone. |
+| `test_tunnel.py` | The outer header carries DSCP and ECN, spreads over equal-cost paths, and adds few bytes. |
+| `test_life_cycle.py` | A network with live traffic follows the [procedures](../../docs/life-cycle.md) to join, enforce, move and leave. |
+
+A packet back end is a subclass of `Gateway`, which the fixture `gateway_class` selects. Each node's log is
+in the test's temporary directory.

@@ -67,3 +67,25 @@ took 40 KiB.
   random schedule failed.
 - Three workarounds at first survived their removal in the directed tests. Two tests were too weak,
   and one was missing.
+
+## The replica in 0.5.0
+
+Only a command creates a registry. A replica never concludes from an empty disk that the registry is new. It also cannot
+tell an intact disk from a restored one. After each start, it therefore waits in the **restart gate** until both others
+have told it their terms and log positions. It then supports no candidate that is behind the best of the three. This is
+safe for exactly three replicas.
+
+Two replicas that have both lacked the third for 30 s form a **pair**. Each promises the other to ignore the third until the other
+releases it, and the other accepts that promise once it has the same log. All later votes and acknowledgements go to the partner, so
+its report alone opens the gate. The new process inherits the promise. No timeout ends a promise, so P3 depends on no clock.
+
+A replica writes its log on a separate thread. Only votes and acknowledgements wait for a write, so a slow
+disk delays changes, but no heartbeat and no lease. The leader writes in parallel with its followers.
+
+A follower starts an election after 1 to 2 s without its leader. Each replica tells the others when it has
+lacked CPU time or is about to process a large request. The timeout then grows to at most 5 to 10 s, and
+it returns to normal within 20 s. A candidate also allows for the time that a voter needs to write its vote.
+
+The **audit log** is a hash chain in its own table, and the ledger holds only the digest of its last
+record. The table's index finds the idempotency key of a repeated request. A replica that needs a snapshot
+first receives the records that it lacks, so every replica with a ledger has the whole log.

@@ -165,3 +165,116 @@ stall, `SchedulingDelaysCauseNoFailover` fails. Without admitted cookies,
 `test_probe_flood_does_not_delay_failover` fails; its first version flooded only the siblings, and
 passed. Unit tests also fail without each of these: the late report, its retraction, a router's
 announcement of its own lateness, and the checks of the lease and of the age of held packets.
+
+## The rules of recovery in 0.5.0
+
+A receiver acknowledges a datagram after it has sent the packets on. The sender's timeout is 9/8 of the round trip
+plus 65 ms. If later datagrams on the same source port have arrived, it waits only a quarter of the round trip more, or as long as that path reorders (RFC 8985). A peer that is often late gets a [longer one](../../docs/congestion.md#a-host-lacks-cpu-time). Before a resend, the
+sender applies the current forwarding rules again, so the packets of a member that was removed meanwhile go no further.
+
+A border is left sooner while another one of its alliance answers. When its acknowledgement is overdue, the sender probes it, and gives up
+after one more round trip and a margin of 8 ms. On a short path, a failure thus delays packets by about 17 ms, or by 33 ms below 8,000 datagrams/s.
+The margin grows with the length and the jitter of the path, and after each stall of that border. A sender whose own host stalls
+keeps the timeout.
+
+| What the sender finds | What it does |
+|---|---|
+| Later datagrams on the same source port arrived | It resends the packets through another border, or from another source port. |
+| Only datagrams on other source ports arrived | It also avoids that port until a probe passes. It has eight ports to choose from. |
+| Nothing has arrived since | It moves all flows to the participant's other routers, and probes the failed one ten times per second. |
+| None of the participant's routers answers | A border passes the packets to a sibling, which tries its own paths. Of over 16 borders, only four try, a quarter of the ring apart. |
+| That does not help, and a sibling does not answer either | It returns the packets to the previous hop, which tries each of the other borders. |
+| There is no other way | The packets wait for up to 1.5 s, and are then dropped as `peer_unreachable`. |
+
+Once a path works again, the waiting packets leave at 1.2 times their original rate, and faster while none is lost.
+
+`zanmere_resent_packets_total` and `zanmere_failovers_total` count these events, and `router status` lists the peers that do not answer.
+
+### Packets that a failed border had acknowledged
+
+A border can fail after it has acknowledged packets. They may be in its host when the power fails, or
+on their way to another failed border. Its senders therefore keep them for its *retention time*, which lasts until its own
+first resend would have arrived. The border raises that time after a failure or heavy loss, and while it lacks CPU time, up to 480 ms.
+While its own packets stay unacknowledged for longer, the time rises up to 1,020 ms.
+
+The senders resend those packets when the border fails, becomes unready or reports that its link is congested. This is a
+*rewind*. It is paced, so that it does not overload the other borders. If either end lacks CPU time, the sender first waits until
+the border has been silent for 1 s. A timeout starts no rewind while the border still acknowledges earlier datagrams.
+
+If that backlog overflows the remaining links, it waits for their [rate limits](../../docs/congestion.md), resends first.
+
+### Packet order
+
+When a border fails, the new packets of its flows wait until the earlier ones have been resent. The other flows wait only if their links overflow.
+A worker with more than 16,384 unacknowledged packets for the participant does not queue them, because the work could make it lose packets.
+
+Packets can still arrive out of order after random loss, after a rewind, when a member's router fails, and when a flow
+moves between working routers or source ports.
+
+### Probes and resend limits
+
+Without traffic, a border probes one peer on each side every 2 s, and a member router one peer every 6 s. A router
+that only receives also probes its own source ports when a peer misses its acknowledgements.
+
+A packet is resent up to six times on each hop, which takes about a second on short links. If the peer receives most datagrams or has a rate
+limit, the resends continue until the packet is 2.6 s old. From the second time on, it is sent on
+two source ports at once, and in a datagram with the DSCP value 0. From the third time on, a border also tries its siblings. From the second time on, each part of a packet
+with three or more parts is sent repeatedly, except in an overload: up to three times for 9,000 bytes.
+
+Resends recover lasting random loss of up to 20% on the only path. On a full link they count against the sender's [rate limit](../../docs/congestion.md), and
+beside a flood they add at most a quarter to its traffic, or more for split packets. A packet that has no attempt left is counted as `unacknowledged`. It may have
+arrived nevertheless, if only its acknowledgements were lost.
+
+Each router finds the largest datagram that reaches each peer on all source ports, up to `path_mtu`. It
+uses probes and needs no ICMP (RFC 8899). It sends at most 1,280 bytes until it knows more. It
+checks again after a large datagram was lost. After 32 such losses without a delivery of that size, it splits its packets
+at once. It looks for a larger MTU every minute.
+
+A router ignores up to 0.75 s of a clock step that leads away from the time of its replicas and witnesses. Its timestamps
+also stay within 0.6 s of that time, even after a restart. It would
+otherwise fall outside the tolerance of some peers. `router status` on its peers still shows the true
+offset. A router stops forwarding once its clock is more than 1.5 s off. It measures that from the servers' time and from its
+own last correct time, and takes the smaller error, so ordinary skew does not add to a step.
+
+If most clocks of an alliance step back by more than 1.5 s, old timestamps become valid again. Each router then changes its
+[nonce](../../docs/protocol.md#the-receivers-nonce), which makes the old datagrams invalid. That can cost each stream a resend.
+
+While version 4 is active, routers [challenge](../../docs/protocol.md#repeated-time) their peers instead, until the clocks pass their earlier time. They also
+do so for up to 20 minutes after a reboot of their own or a server's host. That fails if a router and all of its servers have lost their disks.
+
+## Faults between two hosts, measured before 0.5.0
+
+The table gives the packets that each fault loses, and the longest delay that it adds. No fault of a border
+duplicates a packet.
+
+| Fault | Packets lost | Longest extra delay at a round trip of 20 ms | At 200 ms |
+|---|---|---|---|
+| A border is killed | 0 | 91 ms | 303 ms |
+| It hangs, and resumes with its backlog | 0 | 91 ms | 305 ms |
+| Its clock steps by 1.2 s | 0 | 15 ms | 16 ms |
+| It receives nothing | 0 | 93 ms | 302 ms |
+| It sends nothing | 0 | 91 ms | 305 ms |
+| It cannot reach half of its peers | 0 | 182 ms | 596 ms |
+| Its link drops an eighth of the port pairs | 0 | 90 ms | 303 ms |
+| Its link loses 1% each way | 0 | 176 ms | 303 ms |
+| Its link loses 10% each way | 0 | 332 ms | 814 ms |
+| Its input is capped at 1 Mbit/s | 0 | 93 ms | 493 ms |
+| Its path MTU falls to 1,400 bytes without ICMP | 0 | 92 ms | 303 ms |
+
+The faults of borders are measured in a `2x1x1` lab on [two virtual machines](../../docs/lab.md#several-hosts). The round trip
+lies between the two top-level alliances, and has 5% of jitter. Each router has two workers, and the clocks differ by up
+to 500 ms. The members send 2,000 packets/s in each direction. Each fault hits a top-level border four times, for 3 s.
+The link faults are those of the [history checker](../../docs/testing.md#the-history-checker).
+
+In the next table, one of a member's two routers is killed, hangs or loses its power. Each router has a machine of its own, and
+the member receives 4,000 packets/s. Each row has 84 such faults. In 78 of them, a border or a link also fails within a second.
+
+| Round trip between the routers and their borders | Packets lost, of 4.8 million | Most [second copies](../../docs/failover.md#members-with-several-routers) in one fault | Longest delay |
+|---|---|---|---|
+| About 3 ms | 0 | 523 | 0.5 s |
+| 20 ms | 23 | 397 | 1.3 s |
+| 80 ms | 0 | 498 | 0.5 s |
+| 200 ms | 0 | 919 | 1.3 s |
+
+The 23 packets were lost in two faults, while the borders' host lacked CPU time and a border failed as well. Such a border now asks for a
+longer [retention time](../../docs/failover.md#packets-that-a-failed-border-had-acknowledged), but the table has not been measured again.

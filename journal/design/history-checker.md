@@ -375,3 +375,81 @@ The published runs are of commit 14f8cf3a. An earlier run of the three sites, on
 packets, and its registries had no leader for minutes. Lack of CPU time is the likely cause, but was not traced. It also reported
 missing members under P3. The checker had given up on 18 steps, and records no removal whose outcome stays unknown for 90 s.
 That explains the one such member that was examined.
+
+## Workload, faults and checks in 0.5.0
+
+### Workload
+
+- Every member exchanges packets with every other and with non-members. Untagged spoofed packets flood its
+  routers, and copied tags flood its borders.
+- The last member of each region gets a second router. Two members of each of two regions are direct peers of those of the other.
+- Each region gains and loses a member every 10 s. The checker uses that member's key for genuine, forged,
+  expired and replayed datagrams, until 30 s after the removal.
+- In every alliance, one client changes a seed and another reads the registry.
+- One client takes networks through their [life cycle](../../docs/life-cycle.md), one after another. Each joins on trial
+  and is enforced. It shares a prefix and ends that, transfers another prefix, and leaves. Twenty tagged and
+  untagged flows with its addresses run throughout.
+
+### Faults
+
+Node faults come in rounds of 1 to 35 s, 12 s apart. Each round hits a border, a member's only router, one of
+another member's two routers, and half of the registries at once. The links of a border and of a member fail
+between the rounds, and during the longest ones. Two faults of borders start about 3 s or more apart.
+
+| Target | Faults |
+|---|---|
+| Any one node | `SIGKILL`, `SIGTERM`, a pause, loss of all control connections, a clock step of a minute, an empty or old disk |
+| A router | A damaged disk; a one-way cut to its registry, which leaves it the witnesses |
+| A router's link | Loss of all incoming or all outgoing datagrams, of 1% or 10% of them, or of an eighth of the port pairs |
+| A border's link | No way to half of its peers, a limit of 1 Mbit/s, an MTU of 1,400 bytes without ICMP |
+| All replicas of a registry | A power loss, a pause, loss of all connections |
+| A host with a border and a replica | It stays down for the second half of the run. Its alliance's other borders still fail, one at a time. The other two replicas are paused or cut off together. |
+
+### Checks
+
+| Check | Condition |
+|---|---|
+| P1 | Every delivered packet is a genuine one, intact, at its destination, and delivered once. |
+| P2 | Every 60 s window loses under 0.01%, with all its losses added. No failover is excused. |
+| P3 | Every read reflects each change acknowledged before it, none that was refused or came later, and is no older than an earlier read. |
+| P4 | Nothing from or to a member passes 20 s after its removal. Its flows lose nothing from 20 s after its join. If its registry or the other member fails meanwhile, the 20 s run from the repair. |
+| P5 | A router is ready 10 s after a fault ends. |
+| failover | No packet at all is lost from the start of a fault until 10 s after the repair. This covers a border, one of a member's two routers, and their links. |
+| non-member | Packets from and to non-members lose under 0.01% in every window. |
+| life cycle | Once a command has exited 0, each flow has the outcome that the command promises. While it runs, a flow has the outcome from before or after it. A flow that passes both before and after loses nothing. |
+| coverage | No node crashed, no part of the checker failed, each kind of change completed, and routers accepted the checker's correct tags. At least a third of the joins and removals were tested; the summary counts them. |
+
+Only the fault of a member's router has exceptions, which `tests/history/outages.py` defines:
+
+- A packet does not count while the router that it enters is down, or its receiver's only router. That lasts from
+  about 2 s before the fault until 10 s after the repair. A router does not count as down in its first 7 s without
+  control connections, while it reaches the witnesses, or while its link loses 1% or some port pairs.
+- While one of two routers is down, hung, unready or cut off, and for 2 s afterwards, each may deliver a packet once.
+  A lossy link excuses no copy. Each router delivers to an endpoint of its own, so the checker recognizes it after a
+  restart. The summary's `copy_count` counts the second copies.
+- A router without a lease may send natively to a prefix whose enforcement it has missed.
+
+## Two runs of 30 minutes
+
+The [history checker](../../docs/testing.md#the-history-checker) tests the promises while nodes and links fail at random. Each
+run below lasts 30 minutes, on 7 and 4 cores of one virtual machine. The three sites have two network namespaces each, and
+round trips of 20, 50 and 80 ms between them.
+
+| | Three sites | One host |
+|---|---|---|
+| `--rate`, in packets/s per member | 1,000 | 10,000 |
+| `--seed` | 41 | 42 |
+| Spoofed packets delivered | 0 of 8.7 million | 0 of 57 million |
+| [Second copies](../../docs/promises.md#packets-that-arrive-twice) around a fault of one of a member's two routers | 1,090 | 8,167 |
+| Other duplicates | 0 | 0 |
+| Packets lost between established members | 0 of 8.5 million | 0 of 84 million |
+| Packets lost in the flows of joining, moving and leaving networks | 0 | 0 |
+| Saved changes lost | 0 | 0 |
+| Longest time until a removal is enforced | 8.1 s | 11.6 s |
+| Longest time until a router is ready again | 3.2 s | 4.2 s |
+
+Both runs keep P1 to P5, and the checker's stricter rules. On 3 cores of a busy machine, the three sites lost 35% of
+their packets and missed the deadlines for joins and restarts. The [journal](history-checker.md) has the method.
+
+A federation of 3,000 members loses 0 of 2.2 million packets in `make bench-scale CHURN=600`, with `--rate 4000` on
+8 cores. That run has 600 changes, and kills 10 borders and 10 replicas. It delivers no spoofed packet and loses no change.

@@ -154,3 +154,24 @@ to gain nothing. It is 50 instructions.
   the transmitter.
 - Assigning a whole record made GCC build it on the stack, and load it with wider loads that must wait for those stores.
 - Requests of 64 frames seemed to gain 10 to 20%. The timer had skipped the batches that did the receiving.
+
+## The stages in 0.5.0
+
+Each `Worker` takes a batch of frames from its `PacketPort` and hands it to its `Forwarder`. A group of up to 64 frames
+passes through one stage after the other, while the next group is prefetched. The stages are the same in every role, and
+for sockets, TUN devices and DPDK.
+
+1. `DatagramDecoder` finds each datagram's stream and key, and verifies its [tag](../../docs/protocol.md).
+2. It rejects replays and extracts the packets. Only now does a datagram change the state of a peer.
+3. `AddressTable` looks up both addresses of each packet, and `Rules` gives a verdict.
+4. A packet for the member passes the `SiblingRing`, which discards copies, and goes to the port.
+5. For any other tagged packet, `PathManager` selects the next router and the source port. A packet whose route has a
+   failure, a queue or a rate limit takes the slower way through `Dispatcher`.
+6. On DPDK, `FrameEncoder` writes the new header in the packet's own frame. On sockets, and on the slower way,
+   `DatagramEncoder` copies packets into bundles. One pass over the bytes then computes the tag and retains a copy.
+
+`PathManager` is the pipeline's only interface to [recovery](../../docs/failover.md). Between batches it acknowledges the input,
+times out the output and resends it.
+
+Workers share no mutable state about paths, and never wait for a lock. The control thread builds an
+immutable `ForwardingTable`, with the keys of the coming epochs, and publishes it with one pointer swap.

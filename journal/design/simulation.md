@@ -74,3 +74,70 @@ Three deadlocks were limits of the design, which the simulated operator avoided 
 - Only the new replica knows of its appointment, because the others have lost or not applied it and
   their configurations were not updated.
 - A removed witness cannot find a leader that was appointed later, so it must be declared switched off.
+
+## Coverage in 0.5.0
+
+A schedule builds a federation of two or three levels, and then runs 50 s of faults and changes.
+
+| | Drawn at random |
+|---|---|
+| Faults | Crashes, pauses, one-way and two-way partitions, delay, loss, repeated requests, full disks, wiped and restored disks, clock steps of 5 to 60 s. Each lasts up to 40 s. One replica disk per registry and one clock are faulty at a time. A border, a member router and a replica of each of two alliances can share that clock. |
+| Changes | Joins, removals, nested prefixes and their moves between alliances, exclusions, trials, enforcement, departures, shares, transfers, seed and key changes, routers added, revoked and switched off, replicas replaced, alliances attached and removed, registries recovered from an old backup and the witnesses |
+| Packets | Genuine, spoofed with a valid key, untagged, replayed and expired. Senders ignore their own lease. |
+
+| Check | When |
+|---|---|
+| P1: no address has two owners among routers with a lease, revoked ones included, except in a transfer. An owned address is at most one stage further at one router than at another. | Each change of a state or lease |
+| P1: no spoofed, untagged, replayed or expired packet passes | Each packet |
+| P2: no seed is used before every peer with a lease has it | Each change of a state or lease |
+| P3: one revision has one state; a read is not stale, and has each saved request once | Each revision and read |
+| P4: no revision is renewed after a later one is confirmed; a recovery loses no confirmed revision; a removed router gets nothing through after 20 s | Each lease and packet |
+| P5: no router forwards without a lease | Each packet |
+| A complete request is in force at every router with a lease, and has no later effect | Each reply |
+| Every request completes and every node has the newest state. Then a router restarts, and 4 s later all members reach each other | After the faults |
+
+With `--peering`, half of the pairs of members are direct peers, and some keep offering lost addresses. No valid offer may have
+another member's address.
+
+`--borders 7` gives each alliance more borders than witness servers. With `--upgrade`, hosts also change to an invented next release and back, and alliances activate its version. That
+release adds fields, a control message, a datagram record, a kind of log entry and a rule (`next_release.h`).
+
+A schedule takes about 1 s of one core.
+
+`tests/simulation/scenarios` scripts interleavings that random schedules reach only rarely. They include the
+loss of a carrier, rolling restarts without a registry, and settlement while a router is silent. In one, a
+live network joins on trial, is enforced, moves and leaves, and must lose no packet.
+
+The simulation has IPv4 only, replaces signatures and key exchange by cheap functions, and does not
+run TLS, SQLite or threads. Unit and process-level tests cover those.
+
+### Paths
+
+`tests/simulation/paths` runs the packet paths of a three-level federation with fixed states, on links
+with delay, loss and limited queues. It injects each kind of border and link fault at round trips of 2 to
+200 ms, and requires that no packet is lost, duplicated or late. It repeats each fault while one of the receiving
+member's routers fails. Two routers may then both deliver a packet, but only if one of them is the failed one. It also checks
+packet order, overload, the choice of near borders and narrow paths.
+
+An attacker also drops, delays and replays datagrams, while routers hang and restart. That may lose a third of the
+packets, or 1% if the attacker spares one path. No packet may be lost afterwards.
+
+    build/bin/path_simulation --gtest_repeat=100    # each repetition draws other faults
+
+### Faulty hosts
+
+In `FaultyHostTest`, an adversary holds the key of one leader, follower, child replica or border. It
+first records authorized changes and their reversal. Then it replaces and adds messages for 40 s or more,
+and no router's members, owners, stages or trusted keys may change.
+
+| Sent to | Forgeries |
+|---|---|
+| Followers | Log entries with forged, unsigned or replayed requests, reports and grants; snapshots; hellos with other replicas; a second signature for whatever a follower signs |
+| Routers and children | States with one signature, a repeated one, a copied one or those of accomplices; successions; revocations |
+| The parent | Reports with other keys, other exclusions or the maximal version |
+| Both registries of a border | Requests for changes of other routers, members and keys |
+
+`tests/unit/ledger/address_model_test.cpp` runs the [life cycle procedures](../../docs/life-cycle.md) on the ledgers of up to five
+alliances. After each, it compares every address's owner, senders and stage with an independent model. It tries all pairs of
+procedures, random sequences before and after the root's activation, and random interleavings of two procedures,
+with the remedies of a blocked transfer. `--gtest_random_seed` selects others.

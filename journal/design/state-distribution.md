@@ -61,3 +61,27 @@ that the client had seen refused. The ledger therefore remembers the last 1,024 
 wait for children, the earlier witness sets, the member's permission check, the refusal record, the chunk
 digests, the limits on size and reported exclusions, the check of reported keys, and one input of the
 changed addresses.
+
+## The path of a change in 0.5.0
+
+1. Unless two replicas say that the change is already in force (`has_changes`), the client signs a `ChangeRequest` with an idempotency key and sends it to the leader (`RequestService`).
+2. Raft commits it after two replicas have synced it. Each verifies the signature and applies it to its
+   `Ledger` (`apply_proposal`). The change is **saved**, as a new revision of the `AllianceState`.
+3. Once two replicas have [signed](../../docs/trust.md) the state (`Certifier`), `WatchService` sends each router a
+   delta, which covers several revisions while requests overlap. The router acknowledges it once no worker uses an older state.
+4. When the [witnesses](../../docs/architecture.md#witnesses) that lack it can renew no earlier revision, the change is **confirmed**.
+   A command that takes something away exits 0 only now, and only if a follower's receipt says the same.
+5. When every router has acknowledged the confirmation or [can have no lease](../../docs/architecture.md#settlement), it is **settled**.
+
+An address list is an immutable Merkle tree whose shape depends on its content (`ChunkedList`), so revisions
+share the nodes that a change does not touch. Only the others are encoded, digested and sent (`KnownNodes`), and
+ownership is derived again only for the changed addresses. A router's lookup table is shared in the same way, in
+pages of a few hundred intervals.
+
+Peers only offer an update of over 32 KiB. The node requests its chunks from one of them, and after 1 s from all servers, each chunk
+once (`OfferQueue`). Other messages wait for about 250 ms of chunks. A server limits the chunks in flight, and serves borders first. A router
+keeps its lease if an update arrives within about 12 s.
+
+New connections are expensive, so they could prolong an [overload](../../docs/failures.md#registries). A node therefore replaces a
+connection only when the peer's host is unreachable, and not when the peer is merely slow. A router also keeps idle standby
+connections to the replica and the borders that it is not using.

@@ -45,3 +45,10 @@ for as long as that leader lasted.
 restarted nodes 46 times, and the slowest router was ready after 3.0 s. None of 1,769,434 genuine packets was lost or duplicated,
 not counting those of a member whose own router was restarting. None of 1,812,064 spoofed packets was delivered. All 1,016
 changes completed.
+
+## The rules for formats in 0.5.0
+
+Replicas decode the log as of the active version, so all releases derive the same ledger, even from a faulty leader's
+entries. A replica halts at the activation of a version that it lacks. A signature covers the bytes as sent, because
+certificates, reports and attestations keep their `UnknownFields`. From version 3, the audit chain has the signed request
+and no description of it. A child activates before its parent, because it stores the parent's grants.

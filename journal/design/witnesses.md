@@ -133,3 +133,64 @@ such runs lost one packet each. Those were not traced.
 | And one border of every alliance | Not comparable: a region with a second dead border stops | 7.6 |
 
 The later column also has leases from two replicas and the new packet path. Their shares were not measured apart.
+
+## The rules in 0.5.0
+
+A border that has had no renewal for 3 s may have missed a join. It keeps forwarding, but it reports that it is not ready.
+Its peers then prefer its siblings.
+
+Lease replies carry the time. A router's *reference* is the time on which most of the answering servers agree. Two replicas
+or two primary witnesses must be among them, because those run on different hosts. The router's own clock has no vote. If any
+server's time differs from the router's by more than 0.8 s, the router asks every replica and witness. Without a majority, it
+keeps its last reference. For each batch, workers compare their wall clock with the reference. A large clock step thus stops
+the routers of its own host at once, and affects no other.
+
+A router that starts while it reaches only one host takes that host's time 3 s after its first lease. Its own clock must agree,
+and a peer must answer its probes. If that host then steps by more than 1.5 s, the router applies the same conditions after 20 s.
+
+From version 5, at most five borders of one participant are primary witnesses, and routers connect only to those. The leader prefers
+running, undrained borders in different /24 or /48 networks, and otherwise keeps the current ones.
+
+New borders that would be a quorum by themselves become witnesses once two of their participant's borders run, or its
+only one.
+
+If no border is a witness, the replicas become witnesses once a member router runs. Each process then also
+runs a router's control logic (`ReplicaWitness`), which works inside the restart gate too. It connects to all three
+replicas, so a replica must be able to reach its own registered endpoint. Messages call such a witness
+`@replicaSLOT-KEY`.
+
+Member routers accept no connections. Each witness stays connected to the borders, which relay requests and
+signed attestations. A router asks the auxiliary witnesses only while the primary ones are no quorum. From protocol version 5, each
+signs once for all routers that have asked in the same half second (`AttestationRelay`).
+
+Routers back off 6 s after they have turned to the witnesses, so that this fallback cannot sustain an overload. A member router then
+asks witnesses every 6 s and replicas every 12 s, and reconnects every 6 s. A new leader announces itself.
+
+The leader drops a witness whose renewal is 2 s late, and appoints running routers, in a new revision. It keeps
+at least two primary witnesses. So a carrier that is gone stops counting after about 5 s. Before that, an
+alliance with six auxiliary votes survives the loss of two carriers' borders and members. One with fewer
+survives the loss of two borders, except a root with a single child.
+
+A change is confirmed once the witnesses that lack it are no quorum, in the witness set of each unconfirmed
+revision. No older revision can be renewed after that, and 15 s later no router uses one. A member from which the
+change takes addresses or a router counts as lacking it, so neither its silence nor a false attestation has
+any effect. Before the leader saves such a change, it queries the witnesses. If a failed one would block the
+confirmation, the leader first drops it, which delays the change by at most 3 s.
+
+A restarted witness attests nothing until it has a lease, from the registry or from a quorum of the others. By then it has
+every confirmed revision. That holds because the leader confirms only what enough processes have held at one moment. To
+establish that, it queries the witnesses again after their acknowledgements, on the same connections. A router's disk is
+therefore only a cache, and an old copy is safe.
+
+A witness server that is cut off from the registry asks its clients for newer states. The leader in turn asks silent routers
+for their revision through the witnesses. Each answer is signed and names the router's process, so it counts like one on the
+router's own connection.
+
+### Settlement
+
+A router that does not acknowledge a confirmation delays settlement only while it can have a lease. The leader
+knows its own grants, and the witnesses report when they last attested to each router. A new leader gets the same report
+from a follower. A replica or witness that started less than 15 s ago assumes that its predecessor served every router.
+The wait never exceeds one lease from the confirmation.
+
+`tests/unit/lease/lease_model.h` checks confirmation and settlement in every reachable state of small alliances.
