@@ -74,3 +74,46 @@ Each of these 13 checks was removed in turn. The numbers are the seeds, of 6, in
 | The signed size of a payload | 0 | Yes |
 
 The cost is in [idle-cost.md](idle-cost.md#a-second-replica-for-each-lease).
+
+## Required signatures and certificates in 0.5.0
+
+A node acts on a statement only if it has the evidence in this table.
+
+| Statement | Counts only with | Checked by |
+|---|---|---|
+| A change | The signature of an administrator, or of the router that it changes | Every replica, when it applies the log |
+| A state | The signatures of two replicas | Each router and child registry |
+| New replicas, or a new recovery key | The signatures of two of the previous replicas | Every node |
+| A lease from the registry | Fresh replies from the leader and one other replica | The router |
+| A command's result that its change is saved | The answers of the leader and one other replica | The command |
+| A router's revocation | A notice from each of two replicas | That router |
+| A parent's grant of addresses | The signatures of two of the parent's replicas | Every replica of the child |
+| A child's report of progress, exclusions and keys | The signatures of two of the child's replicas | Every replica of the parent |
+| A recovery | The keys of two of the previous replicas, or the recovery key | Every node |
+
+Lease replies and revocations are never relayed. They arrive on the router's own TLS connections to the
+replicas, which authenticate them.
+
+### Certificates
+
+Each replica computes every state by itself from the log, signs it, and sends the signature to the other
+two. Two signatures form the state's **certificate**, with which any node can relay the state. A command
+reports a change only once it is certified.
+
+A certificate declares the size and the digest of everything in the state. A node verifies the signatures first. It then
+decompresses no more than the declared size, and decodes only bytes whose digest matches. A relay thus cannot make a
+node process anything that the replicas have not signed.
+
+A certificate also names the replicas that may sign later states. When a replica is replaced, the registry keeps the
+certificate of that change, and sends it with every state. A node with an old descriptor can thus follow the last 16
+replacements, provided that one replica of its descriptor still runs.
+
+From protocol version 4, a state also records which of the last 128 leaders has made each revision. A node ignores a newer
+state if that record contradicts its own revision. Only a recovery overrides this.
+
+A replacement takes effect when both remaining replicas have signed it.
+
+A replica with an empty or old disk gets a snapshot from the leader, which may be faulty. It therefore
+signs nothing, and answers no lease request, until its state equals one that is already certified. This
+normally takes a few milliseconds. Until then `/readyz` says that its state "is not one that both other
+replicas have signed". It also checks the audit records that it receives against the snapshot's hash chain.
