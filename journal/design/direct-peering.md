@@ -110,3 +110,13 @@ limit starts late. Of the light traffic of the next 2 s, under 5% follows (first
 
 `LossMovesFlowsToTheHierarchyUntilItEnds` tested the weight, at 10% loss. Its successors are `ModerateLossMovesOnlyTheLostPackets` and
 `HeavyLossMovesFlowsToTheHierarchyUntilItEnds`.
+
+## The rules of offers in 0.5.0
+
+| Rule | Effect |
+|---|---|
+| Each border checks that the previous participant owns every offered address. | A share, a nested prefix or a transfer attracts no foreign traffic. |
+| An offer ends 3 s after its request, and before the lease of any border that has checked it. | A removed peer, or one whose alliance is removed, is rejected within 3 s, and within 15 s despite any fault. |
+| A border delays the [settlement](../../docs/architecture.md#settlement) of a change that takes addresses from a participant until its offers have ended. It does so for any change in its first 3.1 s. | No offer outlives the quarantine of an address. Reassigning a peering member's addresses takes up to 3.1 s longer. |
+| The keys change with either member's addresses or seed. A datagram without a valid offer is not acknowledged. | The sender resends it through the hierarchy. The receiver counts it as `unknown_peer` or `unknown_seed`, although nothing is lost. |
+| The receiver accepts only offered sources, and applies its own rules as if a border had sent the packet. | A peer gains no right that it lacks in the hierarchy. |

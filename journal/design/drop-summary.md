@@ -38,3 +38,10 @@ stored. The aim of a few nanoseconds is missed; only skipping packets would reac
 In a million packets with random IPv4 sources, divided between two workers, ten groups of 0.1% each are all
 listed within 5%, and nothing else is. No summary of fixed size can promise that for arbitrarily small
 groups, so each row also has its upper bound.
+
+## Accuracy in 0.5.0
+
+The true number of a row's packets lies between `COUNT` and `MAX_COUNT`. The two are equal until a list has several
+hundred different rows. In a flood of random addresses, `COUNT` is within 5% for every row that has at least 0.1% of the
+packets. Rows that cannot be told from such a flood are left out. Beyond 327,680 drops per second for one reason and worker, the
+router examines one in 16. That reason's bounds then hold to five standard deviations, and the 5% for rows of 400,000 packets or more. The lists take at most 768 KiB for each worker.

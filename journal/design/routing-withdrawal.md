@@ -84,3 +84,30 @@ neighbours' daemons share the lock in the testbed, which is the rest of the dela
 |---|---|
 | One thread | 0.64, 0.74, 0.83, 0.86, 0.95, 1.05 |
 | Two threads | 0.51, 0.51, 0.52, 0.66, 0.77, 0.79 |
+
+## Probes and copied routes in 0.5.0
+
+The router also follows the routes to the destinations of its tagged packets, about 100 per second. A sibling delivers the
+packets for a destination without a route to the inside, or passes them on or back if it lacks that route too. The first ones are
+[lost](../../docs/known-issues.md).
+
+| Router | How it finds the routes |
+|---|---|
+| TUN | The watcher asks the kernel. |
+| DPDK | It sends the edge router 40 ICMP probes per second and IP version, and up to 200 for those destinations, with a hop limit of 2. A probe that returns has taken the default route. Let the edge router forward ICMP type 253 and ICMPv6 type 100. One more probe per second has a hop limit of 1. If the edge router stops answering those, a discard route has replaced its routes, and a sibling takes over after about 8 s. The router remembers earlier answers, so delete `DATA/probes` and restart it if you switch them off. |
+
+A daemon on a TUN gateway deletes its routes when its sessions end. The router could then no longer reach its registry, and
+would never get another lease. The watcher therefore keeps copies of these routes during a withdrawal:
+
+- the default routes;
+- the routes to the replicas and to the router's peers;
+- about 2,000 further routes of each link. A gateway with a full table thus needs a default route too.
+
+The copies have the metric 4290007301, so every other route to the same prefix precedes them. The watcher blocks nothing
+while the host has no route to its registry.
+
+A copy must not hide a working route to a shorter prefix through a link of the same side. The watcher deletes such a copy when its
+link loses the carrier, or 3 s after the first session has returned.
+
+After a withdrawal, such a gateway's `/readyz` fails until the host has as many BGP sessions as before, for at most 2 minutes.
+The watcher then deletes the remaining copies.
