@@ -11,6 +11,7 @@
 #include "packet_io/dpdk/grace_period.h"
 #include "packet_io/dpdk/port_group.h"
 #include "packet_io/ethernet/outer_header.h"
+#include "tag/constants.h"
 #include "tag/header.h"
 
 // Runs the ports of several workers on one thread. The device is DPDK's null driver, with the burst
@@ -20,6 +21,9 @@ namespace zanmere {
 namespace {
 
 using namespace std::chrono_literals;
+
+/// The time of the workers.
+BootTime now;
 
 /// It does not divide `kFirstOuterSourcePort`.
 constexpr std::size_t kWorkerCount = 5;
@@ -203,7 +207,6 @@ class WorkerPortTest : public testing::Test {
   /// The frames from before the start of the workers that were still queued afterwards.
   static inline std::size_t stale_frame_count = 0;
   std::uint64_t initial_overflow_count = group->read_statistics().overflow_count;
-  BootTime now;
   bool may_lose_acknowledgements = false;
 };
 
@@ -248,6 +251,17 @@ TEST_F(WorkerPortTest, OutputWaitsFor25Milliseconds) {
   run_worker(0);
 
   EXPECT_THAT(card.output, testing::ElementsAre(2, 3));
+  EXPECT_EQ(count_overflows(), 1);
+}
+
+TEST_F(WorkerPortTest, OutputIsDiscardedAfterTheWorkerHasHung) {
+  send_datagrams({1});
+  now += kTimestampTolerance + 1ms;
+
+  card.free_descriptor_count = SIZE_MAX;
+  send_datagrams({2});
+
+  EXPECT_THAT(card.output, testing::ElementsAre(2));
   EXPECT_EQ(count_overflows(), 1);
 }
 
@@ -466,6 +480,11 @@ TEST_F(WorkerPortTest, IdleWorkerPassesNoFloodToOneThatIsBehind) {
 }
 
 }  // namespace
+
+// The linker's option --wrap directs the calls of `read_boot_clock` here.
+BootTime read_test_clock() noexcept asm("__wrap__ZN7zanmere15read_boot_clockEv");
+BootTime read_test_clock() noexcept { return now; }
+
 }  // namespace zanmere
 
 // These definitions precede those of DPDK in symbol lookup.
