@@ -14,6 +14,15 @@ One run of 32 s each, on an idle virtual machine with 32 CPUs of an AMD EPYC (`b
 | 0.4.0 | 0 of 4.8 million | 26.2 | 71 ms | 0.9 s |
 | 0.5.0 with `epoll`, and two joins with new addresses | 0 of 4.8 million | 26.3 | 80 ms | 1.7 s |
 
+With the rate controller (e5e4e4e40), three alternating runs on an idle Zen 3 gave:
+
+| Build | Lost packets | Cores | Median delay, ms | 99th percentile, s |
+|---|---|---|---|---|
+| 0.4.0 | 3, 0, 0 | 25.6 to 26.1 | 52, 55, 53 | 1.4, 0.46, 0.52 |
+| 0.5.0 | 0, 0, 0 | 25.7 to 26.1 | 71, 59, 57 | 1.1, 0.38, 0.36 |
+
+One further run lost 0.89%, and 15% of its worst second. It had a slightly earlier commit and a timing probe in each worker, and its cause is unknown.
+
 So both reach the rate on this host, with no CPU time to spare, and **sparse traffic has not become cheaper**. 200,000 packets/s were not tried.
 
 ## Where the time goes

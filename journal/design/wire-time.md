@@ -107,15 +107,58 @@ losses. Six DPDK routers lost none of 44 million packets in both runs. Six socke
 Two thirds of the time are the kernel's. The median delay was 0.84 ms and the slowest 1% took 1.9 ms, or 17 ms in the worst second of the border's failure. The busiest
 worker of each hop is near its capacity while half of the CPUs are unused, so the rate follows the most loaded router.
 
+## The loss in the first second
+
+One worker of a border lost 4% to 33% of its first 1 to 2 s at 2 Mpps, and far less in later trials. The guesses were page faults, growing rings and the rate controller. All were wrong.
+A probe printed the time per packet for each 100 ms on an idle Zen 3. It showed 500 to 780 ns for about a second, with no page fault, and then 300.
+
+A border is unready for its first 3 s. An unready border passed each packet to the dispatcher, which looked it up again and copied it, in case it had missed the switch time of a transfer.
+The same held during a shutdown, and while a lease renewal was overdue, so **an outage of the registry halved a border's capacity**. The check now applies only if the table has a transfer.
+After that, 8 of 8 cold starts lost nothing. A busy host had hidden the cause, because its own noise is as large.
+
+Two smaller causes turned up:
+
+- The memory for waiting packets was not mapped in advance. On the busy host, its page faults took up to a fifth of a worker that was behind. A quarter of the resident memory now belongs to it. This was not measured alone.
+- The benchmark's address plans included 6to4 prefixes. The router rightly dropped their random sources, which counted as up to 0.013% of loss.
+
+## Release 0.5.0 (2c706f5ea)
+
+The host was an idle Zen 3, with real prefixes. [The manual](../../docs/performance.md) has the saturations. Each trial lasts 22 s, or ends a second after it has lost too much.
+
+| Loss, % | Trials |
+|---|---|
+| Each role with one worker at 2 Mpps, the three side by side | 0 in all 15. A border's slowest 1% took 0.14 to 0.18 ms. |
+| Six DPDK routers, beside the next row's lab | 0.46, 0.021, 0, 0.18, 0. All of it was at the first ring. |
+| Six socket routers on 10 CPUs, beside the previous row's lab | 0.97, 0.046, 0, 0.017, 0.040 |
+| The same two with 0.4.0, on another such host | 46, 39, 42; and 30, 13, 25 |
+| 2 workers beside a flood off the path; 4 beside one that knows the streams | 0 in all 10 |
+| The first of those without flow rules | 11.5 in the first second, 0, 0.004 |
+| 8 workers, 10 beside 10 Mpps | 0.038, 0.088, 0.045, 0.27, 0.12, after 9, 4, 7, 2 and 10 s |
+
+`make bench-main` took 157 s. It passed at 3.81 Mpps, and lost 6.4% at 4.15. That trial had 1.1 s of steal time per second over 32 CPUs, which voids it by the method, although it lost nothing.
+The untagged lab passed at 4.90 Mpps and lost 0.19% at 6.13, so the printed ratio of 0.78 is too high. The ratio of the CPU times is 0.64.
+
+| Hop | Routers | Cores | Busiest worker, % | User, ns per packet | Kernel, ns | Waiting for a CPU, ns | Packets per wake-up |
+|---|---|---|---|---|---|---|---|
+| Ingress | 5 | 2.82 | 91 | 250 | 491 | 8 | 344 |
+| Regional border | 3 | 2.79 | 94 | 324 | 409 | 2 | 1,419 |
+| Top-level border | 3 | 2.33 | 92 | 267 | 345 | 3 | 1,509 |
+| Top-level border | 3 | 2.49 | 85 | 284 | 370 | 4 | 818 |
+| Regional border | 3 | 2.68 | 91 | 283 | 420 | 3 | 1,408 |
+| Egress | 5 | 3.21 | 95 | 293 | 551 | 5 | 474 |
+
+A packet takes 4.3 us of CPU time in six hops, against the untagged lab's 2.75, and 60% of it is the kernel's. The median delay was 1.5 ms. The slowest 1% took 15 ms, or 36 ms in the worst
+second of the border's failure. They wait at the busiest worker of each hop, which is near its capacity while the others idle.
+
 ## What stands in the way
 
-- **A border within 1.4 times its limit.** The changes save about 24 of 435 ns, and skipping idle channels was not measured alone. The limit was 74 to 144 ns of memory traffic and
-  70 ns of MACs on that machine, where the border took 240 to 435 ns. The ratio is thus still about 1.6 to 1.9. The limit and the border have never been timed in the same second, which
-  this host needs. No stage outside the MACs exceeds 50 ns, so the rest needs fewer instructions and fewer arrays between the stages.
-- **The first second of a trial.** One worker and 8 workers lose their packets there, and the trial then ends. A cold router grows its rings of records and probes its peers. That
-  cause is a guess. The same trials now also hold and resend more packets than before the failure detector, and some reorder a few.
-- **A flood without flow rules.** Filtering takes about 60 ns per frame, mostly the driver's page walk, so two workers are about 90% busy in the host's slow periods. A ring covers 2.7 ms, and a trial may lose 2.2 ms in all.
-- **The lab's long tests** need idle cores, and have run only beside compilers. There, the idle check passes with 3.1% to 4.1% of a core. The six routers lose 28% of 2 Mpps,
-  and the kill on vhost-user still delivers under 1 Mpps. In three alternating pairs on that overloaded host, six routers delivered 1.0 to 1.9 Mpps before the rate controller, and 0.9 to 1.5 with it.
+- **A border within 1.4 times its limit.** It is at 1.47 and 1.59 on idle hosts, and the variants tried last gained at most 2.6% each ([border-time.md](border-time.md)).
+- **8 workers at 10 beside 10 Mpps.** The generator, the flood and the sink take the other 24 virtual CPUs, so each worker probably shares a core. A frame then takes 530 to 790 ns instead of 300,
+  and a packet may take 800. The slowest worker falls behind for longer than its 30 ms of buffers. With generated prefixes and no flood, the 8 saturate at 12.7 Mpps. The MACs have 21% of their samples, the lookups 14%, receiving 15%, and acknowledgements with their timers 8%.
+- **A flood without flow rules.** Two workers need about 62% of their time. Once one has a backlog, it is 95% busy and needs 0.7 s to catch up on 30 ms. A slow period of the host in that state loses packets.
+  A frame in the backlog is loaded twice, but that explains only a part of the difference.
+- **Overload without a queue for acknowledgements.** Four routers on vhost-user lost nothing of 1 Mpps. Offered 2 Mpps, they delivered 0.35 and 0.76, up to 3 s late, with 7 million resends for 12 million packets.
+  Release 0.4.0 delivered 0.31. On memif, which has that queue, they delivered 1.7 of 2.3 Mpps. All of these ran beside compilers, and the missing queue as the cause is a guess.
+- **The lab's long tests** have run only beside compilers. On 12 CPUs there, six routers lost 0.21% of 2 Mpps, and idled at 3.6% of a core. The kill on vhost-user fails through the previous item.
 
 The handoff prefetch gained 1.07 in the prototype, and has not been measured alone in the product.
