@@ -8,6 +8,7 @@
 
 #include "net/ip_packet.h"
 #include "packet_io/handoff_queues.h"
+#include "packet_io/tun/gateway_devices.h"
 #include "packet_io/udp/backlog_pacer.h"
 #include "packet_io/udp/bare_queue.h"
 #include "packet_io/udp/drop_counter.h"
@@ -86,6 +87,7 @@ class SocketPort final : public PacketPort {
 
   FrameBatch receive_batch() override {
     output_deadline_ = read_boot_clock() + kTimestampTolerance;
+    is_inspecting_ = false;
     if (const auto batch = std::exchange(full_batch_, std::nullopt)) update_path_count(*batch);
     while (next_source_ < kSourceCount) {
       const auto source = static_cast<Source>(next_source_++);
@@ -118,7 +120,7 @@ class SocketPort final : public PacketPort {
   }
 
   std::size_t send_packets(Exit exit, std::span<const BarePacket> packets) override {
-    auto& target = exits_[static_cast<std::size_t>(exit)];
+    auto& target = exits_[static_cast<std::size_t>(is_inspecting_ ? Exit::kUpstream : exit)];
     if (auto* device = std::get_if<TunQueue>(&target)) {
       device_packets_.clear();
       for (const BarePacket& packet : packets)
@@ -238,6 +240,7 @@ class SocketPort final : public PacketPort {
       device_frames_.push_back(
           {const_cast<std::uint8_t*>(packet.data()), static_cast<std::uint32_t>(packet.size())});
     }
+    is_inspecting_ = !device_frames_.empty() && has_gateway_devices_;
     // The queue can hold the remaining segments of a large packet.
     has_buffered_input_[source] = device_frames_.size() > 1;
     has_backlog_ |= source == kInsideDevice && queue.is_batch_full();
@@ -292,6 +295,12 @@ class SocketPort final : public PacketPort {
   /// By `Exit`.
   std::array<std::variant<Endpoint, TunQueue>, 2> exits_;
   std::vector<ByteView> device_packets_;
+  bool has_gateway_devices_ =
+      config_.member && config_.member->deliver == BareTarget(TunDevice{gateway::kInsideDevice}) &&
+      config_.member->upstream == BareTarget(TunDevice{gateway::kUpstreamDevice});
+  /// The batch is from a gateway's device. Its output returns through the upstream device, because
+  /// the kernel takes all that the inside device delivers for packets that had a tag.
+  bool is_inspecting_ = false;
   /// A worker that hangs within a batch must not deliver it afterwards, because a sibling has.
   BootTime output_deadline_ = BootTime::max();
   /// Present if an exit is an endpoint.

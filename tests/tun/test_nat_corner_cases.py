@@ -91,3 +91,25 @@ def test_nat_leads_no_packet_of_a_paused_router_to_an_enforced_address(pair):
         gateway.router.wait_until_ready()
 
         check_no_spoofing(len(receive_datagrams(receiver)))
+
+
+def test_nat_leads_no_packet_of_a_flood_to_an_enforced_address(pair):
+    """The pause stands for a flood that is much faster than the router."""
+    gateway, server, (prefix,) = pair.beta.gateway, pair.beta.host, parse_networks("203.0.113.0/24")
+    service = Host(server.namespace, [prefix[1]])
+    pair.alliance.administer("prefix", "add", pair.beta.name, prefix, "--trial")
+    pair.beta.announce_prefix(prefix)
+    add_rule(gateway, 4, "prerouting", f"ip daddr {prefix} dnat to {server.addresses[4]}")
+    wait_for_deliveries(pair.non_member, service, count=1)
+
+    with (open_receiver(server, PORT) as receiver,
+          open_sender(pair.non_member, 4, pair.alpha.host.addresses[4]) as sender):
+        gateway.router.send_signal(signal.SIGSTOP)
+        wait_until(lambda: all(line.startswith("T") for line in gateway.host.run(
+            "ps", "-Lo", "stat=", gateway.router.get_pid()).splitlines()), "the router has stopped")
+        for port in [PORT, *2 * list(range(PORT + 1, 65_536))]:
+            sender.sendto(b"spoofed", (service.addresses[4], port))
+        gateway.router.send_signal(signal.SIGCONT)
+        gateway.router.wait_until_ready()
+
+        check_no_spoofing(len(receive_datagrams(receiver)))

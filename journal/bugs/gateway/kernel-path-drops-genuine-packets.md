@@ -6,7 +6,7 @@
 |---|---|---|
 | From the gateway's own address to a member behind an inside link | Only upstream links tagged the host's output. | Every listed link does. |
 | From that member, with a strict `rp_filter` and one upstream link | Members' packets enter on the upstream link. | The filter is loose once the router has `customer_prefixes`. |
-| A member's pings, for 3 s after one forged ICMP error on another link | The error's resume point matched them. | The key includes the packet's features. |
+| A member's pings, for 3 s after one forged ICMP error on another link | The error's resume point matched them. | Tagged packets use no resume point. |
 | To a management link in a VRF, and IPsec in transport mode | They pass the first chain twice, and the first pass clears the mark. | The chain accepts the second pass. |
 | All of a container whose link had been created on the gateway | tcx programs move with their link to another namespace. | A program does nothing on a link that is not in its map. |
 | All that an ifb device shapes at the egress | The program ran again, and took the ifb device for an unlisted link. | It passes what such a device returns. |

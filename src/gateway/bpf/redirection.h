@@ -186,24 +186,27 @@ BPF_INLINE int resume_packet(__sk_buff* buffer) {
     return TC_ACT_SHOT;
   }
   ResumePoint point{.mac_addresses = {2, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 1}};
-  const auto* stored = find_map_value<const ResumePoint>(&resume_points, make_flow_key(packet));
-  buffer->tc_index = kValidatedIndex;
-  // A router that has paused returns its queue late. After a lease of 15 s, it drops it instead.
-  if (stored != nullptr && read_boot_clock_ns() < stored->expiry_time_ns + 15 * kSecondNs) {
-    PairDecisions decisions{};
+  // The inside device takes only packets that had a tag, so no missing entry can fake a tag.
+  const bool is_tagged = buffer->ifindex == settings.inside_device_index;
+  const ResumePoint* stored = nullptr;
+  PairDecisions decisions{};
+  if (!is_tagged) {
+    stored = find_map_value<const ResumePoint>(&resume_points, make_flow_key(packet));
     find_decisions(&packet, false, &decisions);
-    if (!has_enforced_destination(decisions)) buffer->tc_index = kUnenforcedIndex;
   }
+  buffer->tc_index =
+      is_tagged || has_enforced_destination(decisions) ? kValidatedIndex : kUnenforcedIndex;
   __u32 mark = kCheckedMark;
   if (stored != nullptr && read_boot_clock_ns() < stored->expiry_time_ns) {
     point = *stored;
     if (point.link.role == LinkRole::kCustomer) mark = kRouteLookupMark;
-  } else if (buffer->ifindex == settings.inside_device_index) {
+  } else if (packet.is_probe && !is_tagged) {
+    point.link = settings.probe_link;
+  } else if ((decisions.source_flags & (kOwnSource | kCustomer)) == 0 ||
+             (decisions.destination_flags & kOwnDestination) != 0) {
     point.link = settings.delivery_links[hide_value(packet.is_ipv6) & 1];
     mark = kTaggedMark;
     if (point.link.index == 0) return accept_router_output(buffer, mark);
-  } else if (packet.is_probe) {
-    point.link = settings.probe_link;
   } else {
     // The router has sent a packet natively although the table has said `kTag`.
     buffer->mark = settings.router_mark;
