@@ -76,6 +76,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [What delays or refuses a join](design/join-delays.md)
 - [Seed changes](design/seed-changes.md)
 - [Running the whole federation](design/scale.md)
+- [The main job at full size, on five sites](design/full-size.md)
 - [10,000 and 30,000 members, and 48 borders, on separate hosts](design/separate-hosts.md)
 - [Versions and rolling upgrades](design/versions.md)
 - [What remains of old protocol versions](design/old-versions.md)

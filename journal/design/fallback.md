@@ -93,6 +93,14 @@ All nodes of one lab share a core, and get about a tenth of their idle CPU time 
 | 639 | 3.5 | | | **37 not in 40 s** |
 | 851 | 2.8 | | | **117 not in 40 s** |
 
+With the packet path of release 0.5.0 nearly final, and no change to the control plane, two runs each gave:
+
+| Routers | The core, over their idle load | Half, 90%, all |
+|---|---|---|
+| 321 | 5.9, 6.8 | 1.9, 3.6, 5.7 and 1.9, 3.7, 5.3 |
+| 480 | 4.7, 4.2 | 4.9, 17, **22** and 11, 20, **23** |
+| 639 | 3.4, 3.6 | **42 not in 40 s**, and 10, 29, **37** |
+
 **The goal of 10 s holds only with six times the idle load.** A router on a host of its own has thousands of times that. In the last row, the workers still took 48% of the CPU. The next steps are:
 
 1. An idle member still exchanges 11 datagrams per second with its late borders. It probes a failed border on every path (`may_have_waiting_packets`) although no packet waits, and answers each poll

@@ -75,9 +75,36 @@ therefore publishes at most once per 25 ms for each further request, up to 400 m
 **The gain of each change alone is not measured.** The runs on one machine were void: one driver process could not start the commands fast enough, and two runs overlapped.
 [On separate hosts](separate-hosts.md), the root's replicas are the bottleneck. They need about 5 ms per join, of which the TLS handshake takes a quarter to a third, and applying and digesting the revision about as much.
 
+## The root's time per join
+
+A `prefix add` made three calls to the registry: two reads and the change. Each opened a connection to all three replicas, and the handshakes took 29 to 35% of a root replica's CPU time.
+
+| Change | Effect |
+|---|---|
+| Calls that follow each other within 1 s share their connections. A late reply to an earlier read is discarded. | One handshake per command and replica, and 14% of the leader's time. **Alone, it did not shorten the joins:** 28.3 and 28.9 s, beside a host with 58% steal time. |
+| The intersection with a single range builds no list, and a request without a transfer skips the transfer's rules. | Intersections had taken 17% of the leader's time. Not profiled again. |
+| Rejected: the first read as the probe of the change | It saves one call of three, and only for some commands. |
+
+`bench.scale.joins --lab` makes 23 joins on each of 45 hosts with 10,000 members, without priority and without other traffic. Its first packets go to a member on the same host.
+Cells have the seconds for half, 90% and all. In three runs a slow host missed the start, which leaves 1,012 joins.
+
+| Hosts | Build | Saved at the root | First packet delivered |
+|---|---|---|---|
+| Without a slow one | Both changes | 8.4, 14.0, 15.5 | 12.0, 17.6, 18.5 |
+| With one that starts its nodes in twice the time | Both | 8.9, 16.6, 17.6 | 21.1, 34.0, **35.7** |
+| The same | Neither | 15.4, 23.6, 25.9 | 26.3, 28.9, **30.3** |
+| The same | Both | 9.7, 16.1, 19.4 | 21.5, 21.7, **25.7** |
+| That host replaced | Both | 7.4, 13.2, 13.7 | 12.2, 17.3, 19.7 |
+| The same | Both | 13.2, 20.3, 21.1 | 19.1, 25.4, **26.0** |
+
+**The goal of 20 s holds in two of five runs.** The root saves its joins about a quarter sooner, by one run of the old build. In the runs whose CPU time was recorded, its leader got a third of a core, because the 250 routers on its host each install
+about 35 revisions meanwhile. With the slow host, the first packets came 12 s after the saves, presumably because the quarantine waits for that host's routers.
+
+The leader's remaining time, before the second change: applying a revision 29%, half of that in `update_unfinished_requests`; digesting it 15%; the handshake 14%; the two reads 9%; and the routers' updates 8%.
+
 ## What remains
 
 - A command at a lower level still exits only after a second lease if a router pauses during the root's wait. Its member's traffic does not wait for that.
 - The `GrantPacer` can delay the first grant by 3 s at each level. A stream of new blocks, together with a router that pauses just before its grant, could thus exceed 20 s. That was not run.
-- The root digests every revision, also those that it never publishes, and each revision visits all quarantines and unfinished requests.
+- The root digests every revision, also those that it never publishes, and each revision and each read visits all quarantines and unfinished requests.
 - A waiting command asks both followers every 400 ms whether they lead.

@@ -79,7 +79,9 @@ One host with 8 CPUs cannot run 128 borders with four workers each. They have 13
 A run beside other work lost 41% to 57%. A border on a host of its own has only 1,024 of those channels, but that case is unmeasured. Sharing the MTU of a peer among
 its channels would remove most of the start's datagrams, if they are the searches; they were not counted by type.
 
+On 8 idle CPUs, the nearly final release lost nothing in the same first load, at a median delay of 3.9 ms. That is one run, with eight members in each alliance, and no change is known to explain it.
+
 ## Not measured
 
-[48 borders on hosts of their own](separate-hosts.md#12-and-48-borders) carry 3.6 times what 12 do. Not measured are several workers there, at a high rate. `NextHopSelector::update_candidates` is quadratic in the borders, and each change
+[48 borders on hosts of their own](separate-hosts.md#12-and-48-borders) carry 3.8 times what 12 do. Not measured are several workers there, at a high rate. `NextHopSelector::update_candidates` is quadratic in the borders, and each change
 of a rating hashes 65,536 pairs of bucket and border. Both run on a worker, so profile them first.

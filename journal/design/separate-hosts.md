@@ -67,6 +67,8 @@ The goal of 20 s holds only with the priority. **Without it, these runs are slow
 The root saves 45 to 110 joins per second, while the hosts are a third idle. [What delays a join](join-delays.md#1000-joins-at-once) has its profile. The two last runs of 10,000 members also had the read that
 makes a command repeatable, which the others lacked. It opens connections of its own, and so doubles the handshakes. Its cost was not isolated, and sharing those connections is the first thing to try.
 
+[Later runs](join-delays.md#the-roots-time-per-join) share those connections.
+
 **The next limit** is thus the one thread of the root's replicas, and not the number of members. A root administrator avoids it by adding many prefixes in one command.
 
 ## 12 and 48 borders
@@ -89,3 +91,23 @@ Ten members send 65,536 equal IMIX flows each to ten others, through the borders
 **Beyond that, 48 borders collapse, and the cause is unknown.** The loss grows for about 10 s, to two thirds of the packets, so that less is delivered than at half the rate. Twelve borders had no
 such collapse at the same rate per border. The members' hosts had 6 cores each, and their load was not recorded. The one run that was to record it sent no traffic. Suspect resends and relays between the borders first, because those
 share the capped links.
+
+### After the fix of that collapse
+
+4125fe3aa sends no copies, fragments or relays into a full queue. Each column is one set of hosts, the first with a draft of that commit and the second with 2c706f5ea. Cells have the loss in 22 s.
+
+| Borders | Packets/s | First set | Second set |
+|---|---|---|---|
+| 12 | 66,000 | 0 | 0 |
+| 12 | **69,000** | | 0 |
+| 12 | 72,000 | 1.2% | 0.75% |
+| 12 | 78,000 | 8.8% | |
+| 48 | 216,000, 228,000, 240,000 | 0.05%, 0, 0.011% | |
+| 48 | 252,000 | | 0 |
+| 48 | **264,000** | 0.004% | 0 |
+| 48 | 276,000 | | 2.4% |
+| 48 | 288,000 | 6.6% | 12% |
+| 48 | 312,000 | 21% | |
+
+48 borders carry 3.8 times what 12 do. Beyond their limit they still deliver less as the load rises: 247,000 of 312,000 packets/s, and the loss grows for 15 s. The losses below the limit on the first set
+came in one episode of 2 to 5 s each, and were not traced.
