@@ -51,11 +51,12 @@ Stopping processes does not reproduce the loss at 450,000 of set A, presumably b
 ## Where the time goes
 
 All rows are at 800,000 packets/s with the flood and churn. Those of set D alternated, for 30 s each, and their generators fell 1 to 3% behind.
+The loss includes 20,000, 50,000 and 62,000 overflows of the receiving program in their first, second and fifth run. Release 0.4.0 refused each run's four joins with new prefixes, presumably because the script does not wait for the levels above.
 
 | Hosts | Release | Lost | Delay (ms): half, 90%, 99%, last | User | Kernel | Tunnel | Steal | Idle | Sent (GB/s) |
 |---|---|---|---|---|---|---|---|---|---|
 | Earlier ones, 100 s | 0.4.0 | 0.0116% | 86, -, 477, - | 14% | 34% | 18% | 15% | 20% | 1.4 |
-| C, 45 s | 0.5.0 | **0** of 36 million | 88, 152, 331, 1,439 | 16% | 36% | 18% | 11% | 19% | |
+| C, 45 s | 0.5.0 | **0** of 36 million | 88, 152, 331, 1,439 | 16% | 36% | 18% | 11% | 19% | 1.4 |
 | D | 0.4.0 | 2.2% | 112, 679, 2,439, 5,338 | 16% | 36% | 20% | 11% | 16% | 1.4 |
 | D | 0.5.0 | 0.54% | 110, 330, 1,210, 4,439 | 17% | 36% | 19% | 12% | 16% | 1.4 |
 | D | 0.4.0 | 6.6% | 113, 719, 2,449, 4,070 | 16% | 36% | 19% | 12% | 17% | 1.4 |
@@ -91,7 +92,7 @@ Each fault is a silent partition, beside the flood and churn. The loss counts th
 | The 99th percentile of the extra delay in the next second | 555 ms | 1,017 ms | 1,017 ms |
 | A site with a replica of the root, for 22 s | 0.69% in 40 s, nearly all on one starved host | 0 of 24.8 million | 0 of 24.1 million |
 
-That site did not have to have the root's leader, as it had for 0.4.0. Three of eight joins with new prefixes failed on set D; on set A, such failures were refusals while the site was away.
+The site of 0.4.0's run had the root's leader, which these runs did not check. On set D, the root refused three of eight joins with new prefixes, because a registry was unreachable.
 
 **Open:** the site's own traffic lost packets for 5 s after its return. While it was cut off, its regional borders resent 9 to 11 million copies to their top-level borders, which had no way out.
 

@@ -100,7 +100,7 @@ Cells have the seconds for half, 90% and all. In three runs a slow host missed t
 **The goal of 20 s holds in two of five runs.** The root saves its joins about a quarter sooner, by one run of the old build. In the runs whose CPU time was recorded, its leader got a third of a core, because the 250 routers on its host each install
 about 35 revisions meanwhile. With the slow host, the first packets came 12 s after the saves, presumably because the quarantine waits for that host's routers.
 
-The leader's remaining time, before the second change: applying a revision 29%, half of that in `update_unfinished_requests`; digesting it 15%; the handshake 14%; the two reads 9%; and the routers' updates 8%.
+The leader's remaining time, before the second change: applying a revision 29%, two fifths of that in `update_unfinished_requests`; digesting it 15%; the handshake 14%; the two reads 9%; and the routers' updates 8%.
 
 ## What remains
 
