@@ -453,3 +453,19 @@ their packets and missed the deadlines for joins and restarts. The [journal](his
 
 A federation of 3,000 members loses 0 of 2.2 million packets in `make bench-scale CHURN=600`, with `--rate 4000` on
 8 cores. That run has 600 changes, and kills 10 borders and 10 replicas. It delivers no spoofed packet and loses no change.
+
+## Three sites on six hosts, with release 0.5.0
+
+The published run of three sites had fallen to 1,000 packets/s per member, because it shared one machine. Six hosts with 4 cores each run it at 10,000 again, at round trips of 20, 50 and 80 ms.
+
+The first attempt found a fault of the checker. It read each receiver's nonce from that router's disk, and failed for a router on another host. It now uses an invalid nonce there. On several hosts, the checker's own tags thus test only the routers
+on the clients' host, although it counts the others' removals as tested too. A removed member's real router still tests P4 everywhere. The long test of three sites had the same fault, and has not run since.
+
+| Build | Seed | Minutes | Spoofed packets delivered | Lost | Violations |
+|---|---|---|---|---|---|
+| 2c706f5ea | 41 | 30 | 0 of 55 million | 664 of 84 million | **P2** in 60 of 1,742 windows, at up to 0.027%, and the failover check |
+
+It had 11,317 permitted copies. The slowest removal took 13.1 s, and the slowest recovery 3.1 s.
+
+All loss came within 0.64 s, 405 s into the run. The link of a top-level border had just dropped to 1 Mbit/s. A border of the region below it was dead, one member was paused, and another's link had just lost an eighth of its port pairs.
+Only packets from the other top-level alliance were lost. One of the two remaining regional borders dropped 1,550 packets as `overload`, which includes those for the paused member. The cause was not traced.
