@@ -48,6 +48,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [Loss under overlapping faults](design/overlapping-faults.md)
 - [Congestion is not failure](design/congestion.md)
 - [Rate control and fair queueing](design/rate-control.md)
+- [Rate control between stalling workers, and with many sparse senders](design/stalls-and-full-queues.md)
 - [Socket routers on a host that lacks CPU time](design/starved-hosts.md)
 
 ### Gateways

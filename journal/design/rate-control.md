@@ -164,16 +164,28 @@ The first two rows include the gains of the packet path.
 
 The loss of 17% and 19% below thus did not occur here. Those runs shared their machine with other work.
 
+## Failing seeds
+
+Both columns count the seeds 7000 to 7099, the second after [the fixes for stalls and sparse senders](stalls-and-full-queues.md).
+
+| Simulation | Limiter | Now |
+|---|---|---|
+| Light sender while the capacity falls; behind a policer | 100; 52 | 0; 0 |
+| Large rise of round trips | 92 | 22, but up to 667 packets instead of 190 |
+| Random loss on a very long link | 50 | 41 |
+| `LongQueue` | 14 | 12 |
+| Flows of half a border's capacity | 11 | 0 |
+| The three cases of a limit that outlasts its congestion | 13, 6, 2 | 0 |
+| `LastLinkBehindThreeBorders` | 6 | 4 |
+| `CappedLink80`, `LowCapacity2` | 1, 1 | 1, 1 |
+| The five other cases | 1 to 4 | 0 |
+
 ## What remains
 
-- **A nearly full host is a regression.** Stalls of 50 to 150 ms start limits, a limited route costs more CPU time per packet, and the stalled rounds lower the
-  capacity estimate. The 18 workers on 10 CPUs lost 0.1% and 4% while the allowance for stalls ignored the offered rate, and 17% and 19% with `can_catch_up`.
-  Those runs did not alternate, and other commits lie between them. The sender's own wait is a poor proxy. The receiver should state its own run time and
-  wait in record 0x04, and a limited channel without a backlog should keep the fast path.
-- 48 borders collapse at 1.1 times their capacity ([separate hosts](separate-hosts.md)). The cause is unknown. Diverting to equally full siblings is a suspect.
-- `release_backlog` drops a whole backlog in one call. That may be why a worker once took over 1 s for a batch under ThreadSanitizer.
-- `test_path_known_issues.py` still has the limiter's counts, and the tables of `docs/congestion.md` its figures. Count again over 100 seeds, and remove the issues that are gone.
-- Not measured: goodput at 1.2 to 4 times the capacity on DPDK, the cost for the packet path, a congested reverse path on real links, and a bottleneck shared with a sender of 0.4.0.
+- [The allowance for stalls costs delay and resends](stalls-and-full-queues.md#what-it-costs), and a nearly full host still loses up to 4%.
+- One limited router sends all packets of its route through the dispatcher and a copy, which costs about 60% more on DPDK. A limited channel without a backlog should keep the fast path.
+- The tables of floods and starved hosts in `docs/congestion.md` still have the limiter's figures.
+- Not measured: a congested reverse path on real links, and a bottleneck shared with a sender of 0.4.0.
 - Light senders that together use most of a link start at their proportional share, and need about a second to regain the rest.
 - Split packets keep their DSCP value in a backlog.
-- `src/path` has 9,513 lines, against 8,426 in 0.4.0. No ablation has been run on this design. The heavy-loss offload, the pacing of the wait queue and the failover queue may duplicate the rate limit.
+- `src/path` has about 9,700 lines, against 8,426 in 0.4.0. No ablation has been run on this design. The heavy-loss offload, the pacing of the wait queue and the failover queue may duplicate the rate limit.

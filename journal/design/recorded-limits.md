@@ -46,8 +46,8 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | Six socket routers lose packets at 2 Mpps | Open. It needs more CPU time: see [below](#where-six-socket-routers-lose-packets). |
 | Four DPDK borders lose packets just above their limit | No broken promise, because that traffic exceeds the capacity. The size of the loss is unexplained, and was not measured again. |
 | Hundreds of routers on a few CPUs lose packets | No broken promise, because that traffic exceeds the host's [reliable capacity](../../docs/congestion.md#measurements). |
-| A light member loses packets in an overload's first seconds, or behind a long queue | [Open](../bugs/paths/light-member-loses-before-limit.md) for the first seconds. Behind a long queue, `IsolationTest` lost nothing on 12 new seeds. |
-| Flows oscillate between borders | Fixed for full links with a long round trip. [Open](../bugs/paths/large-flows-overload-borders.md) for flows of half a border's capacity. |
+| A light member loses packets in an overload's first seconds, or behind a long queue | [Fixed](../bugs/paths/light-member-loses-before-limit.md) for the first seconds. Behind a long queue, `IsolationTest` lost nothing on 12 new seeds. |
+| Flows oscillate between borders | Fixed for full links with a long round trip. [No longer seen](../bugs/paths/large-flows-overload-borders.md) for flows of half a border's capacity. |
 | A stall on a one-CPU host moves flows for 20 s | No broken promise. Moving a flow loses no packet, and the manual states the 20 s. |
 | More workers lose more behind a one-thread tunnel | No broken promise. The datagrams exceed that thread's capacity, and [fewer workers](../../docs/scale.md#more-workers) send fewer. |
 | One packet after a host of each alliance and a second border fail | Not reproduced by `PowerLossTest` and `SecondRewindTest` on 12 new seeds. The lab was not run again. |

@@ -1,4 +1,4 @@
-# A light member loses packets until a rate limit starts (open)
+# A light member loses packets until a rate limit starts
 
 **Found by.** A developer (a model), with `bench.congestion overloaded-border`.
 
@@ -12,3 +12,5 @@ long so that the sender with the heaviest member starts first, and so that a fai
 members with each other without a report from the overloaded router.
 
 **Tests.** `tests/failures/test_path_known_issues.py`.
+
+The [rate controller](../../design/rate-control.md) has replaced the limiter, and with it the light member loses nothing at a single bottleneck.
