@@ -26,18 +26,18 @@ MAX_FAILURE_COUNTS = {
     "LightSenderLosesNothingWhileTheCapacityFalls": 0,
     "LightSenderLosesNothingBehindAPolicer": 0,
     "DISABLED_LongQueue/*": 12,
-    "OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders": 6,
+    "OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders": 4,
     "LimitEndsWithinEightSeconds/10": 0,
     "OnlyHeavySendersLosePackets/FirstLinkWithLargeLightSender": 0,
     "LimitFollowsTheCapacityAndEndsWithTheOverload/0": 0,
     "HeavySenderCostsALightBestEffortSenderNothing/2": 0,
     "LimitEndsWithinEightSeconds/2": 0,
     "LimitEndsWithinSixSecondsOfARepair/7": 0,
-    "LimitFromABurstDropsNothingWhileSiblingsHaveCapacity/2": 4,
+    "LimitFromABurstDropsNothingWhileSiblingsHaveCapacity/2": 0,
     "CapOnOneSideOfABorderLosesNothing": 0,
     "LosesAndDuplicatesNothing/CappedLink80": 1,
     "LosesAndDuplicatesNothing/LowCapacity2": 1,
-    "RandomFaultsTest.LoseNothing/2": 2,
+    "RandomFaultsTest.LoseNothing/2": 0,
 }
 
 
