@@ -124,4 +124,5 @@ def test_benchmark_testbed_forwards(workload, role, options):
     command = [BINARY.with_name("zanmere-bench"), "trial", f"--workload={workload}",
                f"--role={role}", "--rate=1000", "--duration=0.2", *options]
     trial = json.loads(subprocess.check_output(command))
-    assert trial["delivered_pps"] > 0 and trial["violation_count"] == 0
+    # `delivered_pps` also depends on the delay, which a stall of the sink distorts.
+    assert trial["offered_pps"] > 0 and trial["loss_ratio"] < 1 and trial["violation_count"] == 0
