@@ -84,6 +84,8 @@ Each of 18 omissions fails a test: the border's checks of ownership, embedding a
 settlement for a withdrawal, a transfer, a restart and a report through witnesses; the challenge's time, the signature and the identical
 renewal; the deadline when sending, when receiving and in `StreamIndex`; the new key; the overlap; the offered source; the enforced stage.
 
+With all replicas killed, over 99% of the packets stayed direct for 60 s. The offer fuzzer ran 1.2 million inputs without a finding, with sanitizers in the offers' code and in `RangeSet`.
+
 ### A full path
 
 Two labs with one border per region ran alternately on 12 shared CPUs of a busy machine: two members of one region, and two direct peers
@@ -107,6 +109,16 @@ start at twice the capacity, 93% took the borders, because an unused path keeps 
 
 A burst of 1.5 times the capacity for 0.5 s sends 17 to 24% through the borders (first version: 42%). Those are the resends of the overflow, at 4,000 packets/s, where a
 limit starts late. Of the light traffic of the next 2 s, under 5% follows (first version: 40%).
+
+`bench/peering.py` alternates between the two kinds of receiver, for 3 s each. On sockets and an idle machine with 32 CPUs, no run sent 0.05% of its packets through the borders:
+
+| Offered Mpps | Delivered, region / peers |
+|---|---|
+| 2 | 2.00 / 2.00, twice |
+| 3 | 3.00 / 2.87, 2.86 / 2.57, 2.42 / 2.58, 2.52 / 2.62 |
+| 4 | 2.75 / 2.65, 2.95 / 2.85 |
+
+DPDK was not measured again.
 
 `LossMovesFlowsToTheHierarchyUntilItEnds` tested the weight, at 10% loss. Its successors are `ModerateLossMovesOnlyTheLostPackets` and
 `HeavyLossMovesFlowsToTheHierarchyUntilItEnds`.

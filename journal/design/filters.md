@@ -51,11 +51,19 @@ With 499 sources of 10 packets per second each (`python3 -m bench.scale.signals 
 | Signals per second from a border: median, most | 9, 15 | 9, 15 |
 | From the start of `filter remove` until every source is delivered | 0.16 s | 0.22 s |
 
-A rule advances by one hop with each packet, so these delays are mostly the sources' packet interval. No lab of 3,000 members has been run.
+A rule advances by one hop with each packet, so these delays are mostly the sources' packet interval. With 3,000 members on 60 hosts, the last of 2,999 sources dropped its packets after 0.51 s, in one run.
 
-The cost per packet is not measured yet. Without rules, a worker tests one pointer for each group of 64 frames, and one flag for each poll. Three comparisons on shared CPUs had no
-valid result, because the generator or the sink was the bottleneck. On an idle host, give `bench.compare_builds` these programs, with `--workload=wire-small --role=border`: a
-build without the two hooks in `forwarder.cpp`, the ordinary build, and scripts that add `--filter-rules=1`, `64` and `8192` to it.
+Without rules, a worker tests one pointer for each group of 64 frames, and one flag for each poll. A build without the per-group hooks of filters, direct peers and sampling was no
+faster: in 7 alternating rounds on an idle machine, the ordinary build had 1.13 times its rate (0.88 to 1.27). That spread hides any cost of a few percent. The comparison
+was started for the ingress and for a border, and only one of them ended within its time limit; the output did not say which.
+
+Rules that match no packet cost this, by the method of the [flow export](flow-export.md#figures). Cells are the median rate relative to that without rules, and its quartiles.
+
+| Role | 1 rule | 8,192 rules |
+|---|---|---|
+| Ingress | 0.99 (0.92 to 1.05) | 0.72 (0.67 to 0.76) |
+| Border | 0.97 (0.91 to 1.11) | 0.75 (0.69 to 0.84) |
+| Egress | 0.95 (0.91 to 0.97) | 0.68 (0.66 to 0.71) |
 
 ## Limits
 

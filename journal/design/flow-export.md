@@ -51,6 +51,13 @@ thread wakes anyway, so an idle router has no new timer.
 
 `alliance status` took 72 ms (worst of seven: 82 ms) in a region of 303 routers, and `router list` 49 ms.
 
-**The cost of sampling is not established.** One saturated DPDK worker changed its interval every 80 ms, in random order, with the encoder in the same process.
-At one in 1,000, the median rate was 1.009 of that without sampling at a border, and 1.002 at the egress, over 40 rounds each. The quartiles were 0.88 to 1.28, and
-busier runs gave medians from 0.80 to 1.33, so these runs cannot show 2%. Repeat them on an idle machine, and also compare with the commit before the hooks.
+**The cost of sampling.** One saturated DPDK worker changed its interval every 80 ms, in random order, with the encoder in the same process, on an idle machine.
+Cells are the median and the quartiles of the rate relative to that without sampling, over 48 rounds or more.
+
+| Role | Without sampling | One in 1,000 | One in 100 |
+|---|---|---|---|
+| Ingress | 3.05 Mpps | 1.014 (0.934 to 1.076) | 0.988 (0.949 to 1.073) |
+| Border | 2.81 Mpps | 1.033 (0.967 to 1.083) | 1.014 (0.950 to 1.140) |
+| Egress | 3.82 Mpps | 0.998 (0.957 to 1.025) | 0.993 (0.956 to 1.032) |
+
+No median shows a cost of 2%, but their standard error is 1 to 2%. On a busy machine, the same method had given medians from 0.80 to 1.33.

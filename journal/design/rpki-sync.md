@@ -68,6 +68,7 @@ on a machine that ran much other work unless it says otherwise.
 | The same | 3,000 in four regions, likewise | Incomplete after 220 s, of which 54 to 70 s for StayRTR's records | |
 | Transitions applied together; stages derived once for each plan | 3,000 in one alliance, on 32 CPUs beside only the next row, under `perf` | 25.8 s | 1.0 to 1.2 s |
 | The same | 3,000 in four regions | 24.5 s | |
+| The same | 3,000 in four regions, alone on 32 CPUs, with no violation | 26.6 s | 2.7 to 3.2 s |
 
 With 3,000 networks, 422,317 prefixes get an owner and 43,896 are listed as unprotected, as after 3,000 imports. The rows differ in shape and load, so they do not
 show what each change gains. Profiles do:
