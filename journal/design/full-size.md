@@ -25,7 +25,7 @@ There were four sets of hosts, and **only runs on the same set compare:**
 | A | 91ec7d3cd | Two with 45% steal time |
 | B | 91ec7d3cd, and a draft of b3a057fc5 | None at first |
 | C | b3a057fc5 | None |
-| D | 2c706f5ea, which is the release without ae617302f | One that starts its nodes in twice the time, and two to four with 30 to 50% steal time |
+| D | 2c706f5ea, whose rate control is the release's without ae617302f | One that starts its nodes in twice the time, and two to four with 30 to 50% steal time |
 
 ## The first run collapsed
 

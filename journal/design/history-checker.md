@@ -464,8 +464,11 @@ on the clients' host, although it counts the others' removals as tested too. A r
 | Build | Seed | Minutes | Spoofed packets delivered | Lost | Violations |
 |---|---|---|---|---|---|
 | 2c706f5ea | 41 | 30 | 0 of 55 million | 664 of 84 million | **P2** in 60 of 1,742 windows, at up to 0.027%, and the failover check |
+| 9adde5a80 | 41 | 15 | 0 of 28 million | 0 of 42 million | None |
 
-It had 11,317 permitted copies. The slowest removal took 13.1 s, and the slowest recovery 3.1 s.
+The first run had 11,317 permitted copies. Its slowest removal took 13.1 s, and the slowest recovery 3.1 s.
 
 All loss came within 0.64 s, 405 s into the run. The link of a top-level border had just dropped to 1 Mbit/s. A border of the region below it was dead, one member was paused, and another's link had just lost an eighth of its port pairs.
 Only packets from the other top-level alliance were lost. One of the two remaining regional borders dropped 1,550 packets as `overload`, which includes those for the paused member. The cause was not traced.
+
+The second run has the same faults for its first half, and so that combination too. Its build has ae617302f, which changes how a border with a capped link returns its excess. One run without loss does not show that this is the fix, so the known issue stays.
