@@ -41,7 +41,8 @@ Without a watcher it cannot map the table. It then writes a malformed packet to 
 
 **Resume points.** A TUN device carries no metadata. The prototype sent the router's output to the only upstream link. `bpf_fib_lookup` needs a
 GPL-compatible licence, and would ignore policy routing. A second pass through the stack would bring back the double firewall. The program that gives a packet
-away therefore stores the hook, link and MAC addresses under the flow, in an LRU map. Only inspected packets do that, and not those that get a tag.
+away therefore stores the hook, link and MAC addresses under the flow, in an LRU map. Only inspected packets do that, and not those that get a tag. The router returns them through
+`zm-upstream`, so that `zm-inside` takes only packets that had a tag. Inferring that from a missing entry [admitted spoofed packets](../bugs/gateway/nat-after-inspection-admits-spoofing.md).
 
 **Drop samples are redirected packets.** The first 1,000 drops per second and CPU go to the router, which drops and records them itself. No ring and no second recorder
 is needed. The kernel counts the rest.
@@ -105,7 +106,30 @@ Only the flood's gain exceeds the noise. The goals of 0.8, 2 and 0.5 are not rea
 - A table of 2 bits per /24 would leave one miss for IPv4. I estimate 0.7 for non-members. The second filter and the remaining miss then stand in the way of 0.8.
 - Receiving and freeing a frame is over half of the flood's time, so only XDP can reach 2.
 - A BPF ring buffer was not built. It could save at most the sender's 18%, and nothing at the receiver, which is as slow. There each packet costs a `write` and a whole pass through the stack.
-- `bench.tun_rate` gave 0.17 Mpps between members, and 0.29 for release 0.2.0 on another machine. No alternating run has shown whether that is the machine or the release.
+
+### Members' traffic against 0.4.0
+
+`python3 -m bench.gateway_ratios` measures all ratios. The two releases alternated three times on an idle virtual AMD EPYC with Linux 6.18. Each value is the median of 4 interleaved
+ratios to plain forwarding, and no packet was lost. In two of the new release's runs and one of the old one's, another lab ran on other CPUs.
+
+| Traffic | 0.4.0 | Now |
+|---|---|---|
+| IMIX, sender | 0.24, 0.20, 0.22 | 0.29, 0.30, 0.32 |
+| IMIX, receiver | 0.20, 0.20, 0.20 | 0.27, 0.26, 0.29 |
+| 64 bytes, sender; receiver (one run) | 0.24; 0.21 | 0.32; 0.29 |
+
+The kernel path is thus 1.35 times as fast, and no regression. **The receiver misses the required 0.3.** Tagged packets now skip the lookup of a resume point, which had 4% of
+the receiver's samples; that change was not measured alone. No other speed-up was built. A profile from before it, on a busy machine, shows what remains:
+
+| Receiver | Share | Sender | Share |
+|---|---|---|---|
+| Forwarding from the backlog, one packet at a time, with the sink | 45% | Reception and forwarding up to the device, with three lookups (8%) | 54% |
+| The rest of `write`: the call, a buffer, the device's program (8%), the backlog | 34% | `read` | 19% |
+| Reception of the datagrams | 10% | `sendmmsg`, with the transit router | 11% |
+| Tags, rules and scheduling | 11% | Tags, rules and scheduling | 16% |
+
+The calls' entry and exit are only 6% of the receiver, so io_uring alone would hardly reach 0.3. Plain forwarding passes lists of packets through the stack, whereas each `write`
+runs a whole software interrupt for one. A gain that matters needs batched injection, such as a TUN device with threaded NAPI, which has no back pressure, or AF_XDP into a veth link.
 
 ### Debian's kernel
 
@@ -137,7 +161,8 @@ A model that had not written the code reviewed it, and compared the tests with t
 - The conversion from 0.4.0 is closed throughout, and loses packets for some tens of milliseconds.
 - A sibling link carries other networks' packets only to the member's own addresses, and not to the other site's customers.
 - A customer that is a member still needs `customer_prefixes`. `zanmere explain` does not know routed customers.
-- An nftables flowtable skips the chain that looks up reverse paths, so it should drop the flows of routed customers. That is untested, like VLAN devices, bonds and arm64.
+- An nftables flowtable skips the chain that looks up reverse paths, so it drops the flows of routed customers. arm64 is untested.
+- While the link of the default route is set down, members' packets are lost until the watcher has chosen another delivery link. This follows from the code, and has no test.
 - Packets that enter a policy-based tunnel or an MPLS encapsulation are not judged.
 - Drops of the nftables chain (a link without its program, or a customer's foreign source) are counted, but not sampled.
 

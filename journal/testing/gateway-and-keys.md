@@ -15,7 +15,7 @@ metadata that travels with the packet, and each path that loses or replaces that
 |---|---|---|
 | NAT to an enforced address from one on trial, or from a customer's with IP options. The router's inspection skipped the second check. | Fixed | `test_inspected_packets.py` |
 | The same, after the router had paused for 4 s | Fixed | `test_nat_corner_cases.py` |
-| The same, after a flood had evicted the packet's resume point | **Open** | `test_known_issues.py` |
+| The same, after a flood had evicted the packet's resume point | Fixed | `test_nat_corner_cases.py` |
 | NAT and a capture, with IPv6 fragments behind another extension header. An inside host could also send from an unrouted source in that way. | Fixed | `test_nat_corner_cases.py` |
 | NAT on an upstream bridge with `br_netfilter`, and a frame for an unknown MAC address | Fixed | `test_nat_corner_cases.py` |
 | NAT from an unprotected address, while only the outgoing link lacks its program | Limit | None |
@@ -23,8 +23,8 @@ metadata that travels with the packet, and each path that loses or replaces that
 | An inside host and the gateway's own address, before any router has run | Limit | None |
 | Multicast routing, an MPLS swap or a pop to `lo`, SRv6 `End.DX4` (Linux 6.1) | Limit | None |
 
-The open bug and the second row have one cause. A packet from the router counts as tagged unless a map has its flow. The router should say which kind it returns, in the
-packet's path. The test stops the router to fill the map. Whether a flood alone can do so was not tried.
+The second and third rows had [one cause](../bugs/gateway/nat-after-inspection-admits-spoofing.md): a packet from the router counted as tagged unless a map had its flow.
+The test stops the router to fill the map. Whether a flood alone can do so was not tried.
 
 ### Genuine packets that were lost
 

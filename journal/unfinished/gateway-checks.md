@@ -1,16 +1,18 @@
-# Gateway: checks that remain
+# Gateway: what remains
 
-This entry has no patch. [The design](../design/gateway-kernel-path.md) has the figures and limits.
+This entry has no patch. [The design](../design/gateway-kernel-path.md) has the figures and limits, and [the independent test](../testing/gateway-and-keys.md) its findings.
 
-| Check under QEMU, on Linux 6.1 | State |
+Each scenario has passed under QEMU on Linux 6.1, with both boots. They ran one by one with `tests/installation/run.sh`, and never through `make`.
+
+| Scenario | Code that passed |
 |---|---|
-| `upgrade` from 0.4.0, and `ipsec` | Both boots passed, before the programs were made faster. |
-| `run-programs.sh` | It passes with the present programs. |
-| `first_member` | Its first test passed. The second lacked a route, which the test now adds. Later runs were starved of CPU time. |
-| `operation` | It found that the verifier refused the programs, which is fixed. None of its tests has passed with the kernel path. |
+| `first_member`, `run-programs.sh` | The present code |
+| `ipsec`, and `upgrade` from 0.4.0 | Before inspected packets returned through `zm-upstream`. The tests of transport mode and of a VRF were added to `ipsec` after that run. |
+| `operation` | Before all fixes of the independent tester's findings |
 
-1. Run `make test-installation` and `make test-upgrade` with four idle CPUs. The first test of `operation` now selects 17 tests of over a minute each.
-2. Run `tests/tun` and `tests/carrier` repeatedly under load. Neither has run in full more than twice since the programs were made faster.
-3. Compare members' traffic with 0.4.0 in alternating runs, and then speed up the receiver. The project has no command yet for the flood's rate.
-4. Let an independent tester try to get a spoofed packet through. The review read the code, and tried only its own findings.
-5. `src/gateway` is within 15 lines of its size in 0.4.0. Removing `previous_release.cpp` in the next release frees about 180.
+1. Run `make test-installation` and `make test-upgrade` on the final code, with four idle CPUs. `operation` took 40 minutes with under two CPUs. On a starved guest,
+   the first `lab load` fails with a loss. The first test of `operation` selects tests by the word "filter", and so now also some that were not in that run.
+2. A receiving member is at 0.26 to 0.29 of plain forwarding, and 0.3 is required. The design has the profile and the options.
+3. `test_inspected_packets.py`, `test_nat_corner_cases.py` and `test_member_customer.py` in `tests/tun` are marked `long` only because they have run fewer than 10 times.
+4. `test_resumed_member_sends_its_backlog_gradually` has little margin. With the kernel's arrival times, one run measured 0.192 s against its lower bound of 0.2 s.
+5. `src/gateway` has 5,705 lines against 5,706 in 0.4.0, and 1% more bytes. Removing `previous_release.cpp` in the next release frees about 180 lines.
