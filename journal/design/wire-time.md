@@ -128,6 +128,8 @@ The host was an idle Zen 3, with real prefixes. [The manual](../../docs/performa
 | Loss, % | Trials |
 |---|---|
 | Each role with one worker at 2 Mpps, the three side by side | 0 in all 15. A border's slowest 1% took 0.14 to 0.18 ms. |
+| Six DPDK routers alone (05f732e94) | 0 in all 5 |
+| Six socket routers alone on 10 CPUs (05f732e94) | 0.020, 0.043, 0, 0.003, 0 |
 | Six DPDK routers, beside the next row's lab | 0.46, 0.021, 0, 0.18, 0. All of it was at the first ring. |
 | Six socket routers on 10 CPUs, beside the previous row's lab | 0.97, 0.046, 0, 0.017, 0.040 |
 | The same two with 0.4.0, on another such host | 46, 39, 42; and 30, 13, 25 |
@@ -153,6 +155,7 @@ second of the border's failure. They wait at the busiest worker of each hop, whi
 ## What stands in the way
 
 - **A border within 1.4 times its limit.** It is at 1.47 and 1.59 on idle hosts, and the variants tried last gained at most 2.6% each ([border-time.md](border-time.md)).
+- **Six socket routers on 10 CPUs** pass 3 of 5 trials. The two others lost 9,000 and 19,000 of 44 million packets, and where they did was not traced.
 - **8 workers at 10 beside 10 Mpps.** The generator, the flood and the sink take the other 24 virtual CPUs, so each worker probably shares a core. A frame then takes 530 to 790 ns instead of 300,
   and a packet may take 800. The slowest worker falls behind for longer than its 30 ms of buffers. With generated prefixes and no flood, the 8 saturate at 12.7 Mpps. The MACs have 21% of their samples, the lookups 14%, receiving 15%, and acknowledgements with their timers 8%.
 - **A flood without flow rules.** Two workers need about 62% of their time. Once one has a backlog, it is 95% busy and needs 0.7 s to catch up on 30 ms. A slow period of the host in that state loses packets.

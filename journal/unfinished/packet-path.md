@@ -14,4 +14,5 @@ This entry has no patch. [wire-time.md](../design/wire-time.md) has the figures.
 6. Merge the arrays between a border's stages. Further prefetches gain nothing ([border-time.md](../design/border-time.md)).
 7. Run `make test-dpdk-cards` and the long DPDK case of `tests/upgrade/test_mixed_routers.py`. The rule for the strangers' queue has met only a model of a card.
 8. Check that `RouterThatOnlyReceivesLearnsTheQueueSecretAfterItsRestart` fails without `PathManager::send_nonce`.
-9. A removed member knows a router's queue secret until that router restarts. A new nonce after each removal would end that.
+9. Trace when and where six socket routers on 10 CPUs lose up to 0.04% of 2 Mpps.
+10. A removed member knows a router's queue secret until that router restarts. A new nonce after each removal would end that.
